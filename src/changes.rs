@@ -10,3 +10,4 @@ pub mod relocate;
 pub mod rotate;
 pub mod send;
 mod shown;
+mod wishes;

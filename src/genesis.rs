@@ -3,7 +3,9 @@ mod continuing;
 use crate::{files, key_files::PublicFile, output::Output, probe};
 use anyhow::{Context, anyhow, bail};
 use lattice_execution::Executor;
-use lattice_protocol::{Committee, Digest, Genesis, Member, PROTOCOL_VERSION, Rules, Succession};
+use lattice_protocol::{
+    Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Rules, Succession,
+};
 use lattice_testnet::scenario::{RulesTable, check_rules};
 use serde::Serialize;
 use std::{
@@ -57,6 +59,9 @@ struct Founding {
     /// Public key files, in the order of the shards' numbers
     #[arg(long, value_name = "FILE", required_unless_present = "old", num_args = 1..)]
     producers: Vec<PathBuf>,
+    /// One for each validator, in their order. Votes stay equal [default: 1000000000 each]
+    #[arg(long, value_name = "AMOUNT", num_args = 1.., value_parser = clap::value_parser!(u64).range(1..=MAX_AMOUNT))]
+    stakes: Vec<u64>,
     /// Vouchers that make a block backed [default: a quarter of the validators, at most 3]
     #[arg(long, value_name = "N")]
     backers: Option<u16>,
@@ -121,6 +126,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         testnet: false,
         rules: args.rules()?,
         validators: args.members()?,
+        stakes: args.stakes.clone(),
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
         reference_probe_ns: args.reference_probe_ns,
         anchors: Vec::new(),

@@ -10,9 +10,7 @@ use lattice_api::{
     wire::{ErrorCode, Outcome, ProvedVerdict},
 };
 use lattice_execution::Executor;
-use lattice_protocol::{
-    Block, Change, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession,
-};
+use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
@@ -131,24 +129,24 @@ fn submit(
 }
 
 impl Args {
-    /// The shard, if there is no choice.
+    /// The shard, if no choice is known.
     fn fixed_shard(&self, succession: &Succession) -> Option<u16> {
-        self.shard.or((succession.first().rules().shards == 1).then_some(0))
+        self.shard.or((succession.current().rules().shards == 1).then_some(0))
     }
 
     /// The one shard on which this command may log a block, if the key has it.
     fn held_shard(&self, succession: &Succession, secret: &Secret) -> Option<u16> {
-        let mut shards = shards_of(succession.current(), secret);
+        let mut shards = open_shards_of(succession, secret);
         shards.retain(|&shard| self.shard.is_none_or(|named| named == shard));
         shards.first().copied().filter(|_| shards.len() == 1)
     }
 
     /// Asks the node unless the genesis settles the shard, and refuses a key that never had it.
     fn learn_shards(&self, succession: &mut Succession, secret: &Secret) -> anyhow::Result<()> {
-        let is_fixed = self.fixed_shard(succession).is_some();
-        let is_settled = |it: &Succession| is_fixed && self.held_shard(it, secret).is_some();
-        let exists = self.shard.is_none_or(|shard| shard < succession.first().rules().shards);
-        if exists && !is_settled(succession) {
+        let is_settled = |it: &Succession| {
+            self.fixed_shard(it).is_some() && self.held_shard(it, secret).is_some()
+        };
+        if !is_settled(succession) {
             let (key, genesis) = (self.key.display(), self.genesis.display());
             let unsaid = match shards_of(succession.first(), secret).is_empty() {
                 true => &format!(
@@ -188,7 +186,7 @@ impl Args {
         if let Some(fixed) = self.fixed_shard(succession) {
             return ever.filter(|&shard| shard == fixed).map(|shard| (shard, true)).collect();
         }
-        let present = shards_of(succession.current(), secret);
+        let present = open_shards_of(succession, secret);
         let left = ever.filter(|shard| !present.contains(shard)).map(|shard| (shard, false));
         left.chain(self.held_shard(succession, secret).map(|shard| (shard, true))).collect()
     }
@@ -215,11 +213,15 @@ impl Args {
 
     fn why_not(&self, succession: &Succession, secret: &Secret) -> String {
         let (key, genesis) = (self.key.display(), self.genesis.display());
-        match &shards_of(succession.current(), secret)[..] {
+        let retired = shards_of(succession.current(), secret).pop();
+        match &open_shards_of(succession, secret)[..] {
             [] if shards_ever_of(succession, secret).is_empty() => {
                 format!("{key} is not a producer's key in {genesis}, and has not become one")
             }
-            [] => format!("{key} has been replaced"),
+            [] => match retired {
+                Some(shard) => format!("{key} produced for shard {shard}, which has been retired"),
+                None => format!("{key} has been replaced"),
+            },
             shards => format!("{key} produces for shards {shards:?}; choose one with --shard"),
         }
     }
@@ -250,12 +252,16 @@ fn shards_of(committee: &Committee, secret: &Secret) -> Vec<u16> {
     producers.filter(|(_, key)| **key == secret.signing_key()).map(|(shard, _)| shard).collect()
 }
 
+fn open_shards_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
+    let mut shards = shards_of(succession.current(), secret);
+    shards.retain(|&shard| !succession.is_retired(shard));
+    shards
+}
+
 fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
     let changes = succession.handovers().iter().flat_map(|handover| &handover.changes);
-    let shards = changes.filter_map(|change| match change {
-        Change::Producer { shard, key } if *key == secret.signing_key() => Some(*shard),
-        _ => None,
-    });
+    let given = changes.filter_map(Change::new_producer);
+    let shards = given.filter(|(_, key)| *key == secret.signing_key()).map(|(shard, _)| shard);
     BTreeSet::from_iter(shards.chain(shards_of(succession.first(), secret))).into_iter().collect()
 }
 

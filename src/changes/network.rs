@@ -12,8 +12,8 @@ use lattice_api::{
     wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, Motion, Petition, Proposal, Rules, Secret, Signed, Succession,
-    ValidatorId,
+    Change, Committee, Digest, Motion, Petition, Proposal, Rules, Secret, Signed, StakeChange,
+    Succession, ValidatorId,
 };
 use lattice_testnet::scenario::parse_period;
 use std::{
@@ -213,6 +213,31 @@ impl Network {
         }
     }
 
+    /// The changes of stake among these, each with its seat's revision. One that is like a change
+    /// that has passed keeps that one's, so a command that is repeated does not make it twice.
+    pub async fn with_revisions(&mut self, changes: &[Change]) -> anyhow::Result<Vec<Change>> {
+        let mut stakes = Vec::from_iter(changes.iter().filter_map(Change::stake));
+        if stakes.is_empty() {
+            return Ok(Vec::new());
+        }
+        for stake in &mut stakes {
+            Change::from(*stake).fits(self.committee().rules())?;
+            stake.revision = persist(async || self.client.validator(stake.validator).await)
+                .await?
+                .stake_revision;
+        }
+        // So that it has every motion that those revisions count.
+        self.catch_up().await?;
+        let made = self.succession.handovers()[self.first_era..].iter().flat_map(|it| &it.changes);
+        let passed = Vec::from_iter(made.chain(self.coming_changes()).filter_map(Change::stake));
+        let earlier = |new: StakeChange| {
+            let is_like =
+                |it: &&StakeChange| (it.validator, it.amount) == (new.validator, new.amount);
+            passed.iter().rfind(is_like).copied().unwrap_or(new).into()
+        };
+        Ok(stakes.into_iter().map(earlier).collect())
+    }
+
     async fn next_serial(&self, validator: ValidatorId) -> Result<u32, ClientError> {
         Ok(persist(async || self.client.validator(validator).await).await?.next_serial)
     }
@@ -241,12 +266,10 @@ impl Network {
     pub fn rules_before(&self, motion: &Motion) -> Rules {
         // Those of the first list, since later handovers may have the motion's own.
         let earlier = self.succession.handovers().iter().take(self.first_era);
-        let changed = earlier.flat_map(|it| &it.changes).filter_map(Change::new_rules).next_back();
-        let rules = match self.motion(&motion.id()) {
+        match self.motion(&motion.id()) {
             Ok(entry) => entry.rules_before(&self.pending.motions, self.committee().rules()),
-            Err(_) => changed.unwrap_or(self.succession.first().rules()),
-        };
-        rules.clone()
+            Err(_) => self.succession.first().rules().after(earlier.flat_map(|it| &it.changes)),
+        }
     }
 
     /// Refuses an address at which the others could not reach the seat.
@@ -278,12 +301,9 @@ async fn motions_since(client: &Client, height: u64) -> Result<MotionPage, Clien
 pub fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
     let key = change.new_identity().map(|(seat, _)| format!("validator {seat}'s key"));
     let address = change.new_address().map(|(seat, _)| format!("validator {seat}'s address"));
-    let other = match change {
-        Change::Producer { shard, .. } => Some(format!("shard {shard}'s producer")),
-        Change::Rules(_) => Some("the rules".into()),
-        _ => None,
-    };
-    [key, address, other].into_iter().flatten()
+    let shard = change.shard().map(|shard| format!("shard {shard}'s producer"));
+    let rules = change.new_rules().map(|_| "the rules".into());
+    [key, address, shard, rules].into_iter().flatten()
 }
 
 /// The author's motion with these changes, unless one that passed after it undoes any. An open

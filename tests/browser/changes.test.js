@@ -32,7 +32,7 @@ test("the overview leads to a pending change, which moves into the past by itsel
 test("a seat's page lists its keys, and holds no slash against the newcomer", async (t) => {
   const { page, problems } = await openTab(t, node);
   await page.goto(`${node}/validators/${slashed[0]}`);
-  assert.match(await page.locator("#standing").innerText(), /Stake left\s+100%.*Slashes\s+0/s);
+  assert.match(await page.locator("#standing").innerText(), /Stake\s+1,000,000,000\s.*Slashes\s+0/s);
   assert.match(await page.locator("#slashes").innerText(), /None/);
   /** @type {{holders: {signing_key: string}[]}} */
   const { holders } = await getJson(`${node}/v1/validators/${slashed[0]}`);

@@ -40,7 +40,7 @@ test("the Validators page follows a slash, and its legend has the API's counts",
   const { slashed } = await dispute();
   const row = page.locator(`tr[data-key="${slashed[0]}"]`);
   await row.getByText("slashed").waitFor();
-  assert.match(await row.innerText(), /\s0%\s+slashed benched\s+only if the bench is full/);
+  assert.match(await row.innerText(), /\s0\s+slashed benched\s+only if the bench is full/);
 
   await eventually(async () => {
     /** @type {{validators: {benched: boolean, absent: boolean}[]}} */
@@ -62,9 +62,9 @@ test("a validator's page leads to the dispute that slashed it, which is told in 
   await page.goto(`${node}/validators`);
   await page.locator(`a[href="/validators/${slashed[0]}"]`).click();
   const standing = await page.locator("#standing").innerText();
-  assert.match(standing, /Stake left\s+0%\s+Ratio\s+[\d.]+\s+Slashes\s+1\s+Bench\s+ends only if the bench is full/);
+  assert.match(standing, /Stake\s+0\s+Ratio\s+[\d.]+\s+Slashes\s+1\s+Bench\s+ends only if the bench is full/);
   assert.match(standing, new RegExp(`backed a block.* in the dispute over ${shard}/${slot}`));
-  assert.match(await page.locator("#slashes").innerText(), /found it invalid\s+100%/);
+  assert.match(await page.locator("#slashes").innerText(), /found it invalid\s+1,000,000,000/);
   const { penalties } = await getJson(`${node}/v1/validators/${slashed[0]}`);
   assert.deepEqual(penalties, [{ sequence, shard, slot, side: "too-low", lost: 1e9 }]);
 
@@ -75,7 +75,7 @@ test("a validator's page leads to the dispute that slashed it, which is told in 
   assert.match(story, /rejected, since a quorum refuted \d backers/);
   const rows = await page.locator("table.slashed tbody tr").allInnerTexts();
   assert.equal(rows.length, slashed.length);
-  for (const row of rows) assert.match(row, /called the block valid, and \d+ found it invalid\s+100%/);
+  for (const row of rows) assert.match(row, /called the block valid, and \d+ found it invalid\s+1,000,000,000/);
   assert.deepEqual(problems, []);
 });
 

@@ -1,6 +1,6 @@
 //! The keys that shards' producers have had, by which a block that is sent again is recognised.
 
-use lattice_protocol::{Change, HexBytes};
+use lattice_protocol::HexBytes;
 use lattice_store::{StoreError, StoredSuccession};
 
 /// Each handover is read once, when a key is first asked for.
@@ -12,7 +12,7 @@ pub struct ProducerKeys {
 }
 
 impl ProducerKeys {
-    /// The key of a block that was logged at this log time. The network has the shard.
+    /// The key of a block that was logged at this log time. The network had the shard then.
     pub fn at(
         &mut self,
         succession: &StoredSuccession,
@@ -22,14 +22,14 @@ impl ProducerKeys {
         for handover in succession.handovers(self.eras_read..u64::MAX) {
             let handover = handover?;
             for change in handover.changes {
-                if let Change::Producer { shard, key } = change {
+                if let Some((shard, key)) = change.new_producer() {
                     self.changes.push((shard, handover.header.time_us, key));
                 }
             }
             self.eras_read += 1;
         }
-        let first = succession.first().genesis().producers[usize::from(shard)];
+        let first = || succession.first().genesis().producers[usize::from(shard)];
         let latest = self.changes.iter().rfind(|(of, at_us, _)| *of == shard && *at_us < logged_us);
-        Ok(latest.map_or(first, |(.., key)| *key))
+        Ok(latest.map_or_else(first, |(.., key)| *key))
     }
 }

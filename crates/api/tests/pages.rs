@@ -72,7 +72,7 @@ async fn a_node_without_a_current_state_shows_no_stakes() {
         Some(network.page("/validators").await).filter(|page| page.contains("|1 of 4 up"))
     });
     let said = ["no current state", "|1|down|2|down|3|down"];
-    assert_says(&page.await, &said, &["100%", "good standing", "absent"]);
+    assert_says(&page.await, &said, &["1,000,000,000", "good standing", "absent"]);
 }
 
 #[tokio::test]

@@ -2,7 +2,8 @@
 
 use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
 use lattice_protocol::{
-    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, Seats, ValidatorId,
+    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, Seats, Signers,
+    StakeChange, ValidatorId,
 };
 use std::sync::Arc;
 
@@ -40,26 +41,76 @@ impl Ledger {
         match *change {
             Change::Seat { validator, .. } => {
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
-                self.roster.reseat(validator);
+                self.clear_arrears(validator);
+                self.roster.reseat(validator, self.now_us);
                 self.drop_votes(validator);
                 self.ratios.forget(validator);
                 Arc::make_mut(&mut self.offences).forget(validator);
             }
-            Change::Rules(ref rules) => {
-                self.legacy
-                    .keep_rules(std::mem::replace(&mut self.rules, rules.clone()), self.now_us);
+            Change::Rules(_) => self.legacy.keep_rules(self.rules.clone(), self.now_us),
+            Change::Producer { shard, .. } => self.blocks.change_key(shard),
+            Change::AddShard { shard, .. } => self.blocks.add_shard(shard),
+            Change::RetireShard { shard } => {
+                _ = Arc::make_mut(&mut self.blocks.retired).insert(shard)
             }
-            Change::Producer { shard, .. } => {
-                Arc::make_mut(&mut self.blocks.shards[usize::from(shard)]).change_key();
+            Change::Extension(_) => {
+                change.stake().into_iter().for_each(|it| self.roster.restake(it))
             }
-            Change::Keys { .. } | Change::Address { .. } | Change::Extension(_) => {}
+            Change::Keys { .. } | Change::Address { .. } => {}
         }
+        self.rules = self.rules.after([change]);
     }
 
     /// Whether logging it would change anything. False if it is in the log, or approves a motion
     /// that has passed.
     pub fn wants_petition(&self, petition: &Petition) -> Result<bool, Denial> {
-        self.governance.wants(petition, &self.rules, self.now_us)
+        let is_wanted = self.governance.wants(petition, &self.rules, self.now_us)?;
+        if let Some(motion) = petition.motion().filter(|_| is_wanted) {
+            self.check_shards(motion)?;
+            self.check_stakes(motion)?;
+        }
+        Ok(is_wanted)
+    }
+
+    /// G9. Motions that have passed keep their order, so each change is held to what those leave.
+    fn check_shards(&self, motion: &Motion) -> Result<(), Denial> {
+        for (at, change) in motion.changes.iter().enumerate() {
+            let Some(shard) = change.shard() else { continue };
+            let earlier = || self.governance.coming_changes().chain(&motion.changes[..at]);
+            change.follows(&self.rules.after(earlier()))?;
+            let is_open_now = shard < self.rules.shards && !self.blocks.retired.contains(&shard);
+            let latest = earlier().filter_map(Change::opening).rfind(|it| it.0 == shard);
+            let is_open = latest.map_or(is_open_now, |(_, is_open)| is_open);
+            match (matches!(change, Change::AddShard { .. }), is_open) {
+                (true, true) => return Err(Denial::OpenShard(shard)),
+                (false, false) => return Err(Denial::RetiredShard(shard)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// G10
+    fn check_stakes(&self, motion: &Motion) -> Result<(), Denial> {
+        let mut changed = Signers::default();
+        for StakeChange { validator, revision, .. } in
+            motion.changes.iter().filter_map(Change::stake)
+        {
+            let gives_it = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
+            if !changed.insert(validator) {
+                return Err(Denial::StakedTwice(validator));
+            } else if self.governance.coming_changes().any(gives_it) {
+                return Err(Denial::SeatIsGiven(validator));
+            } else if revision != self.stake_revision(validator) {
+                return Err(Denial::OtherStake(validator));
+            }
+        }
+        Ok(())
+    }
+
+    /// What the next change of the seat's stake must have.
+    pub fn stake_revision(&self, validator: ValidatorId) -> u32 {
+        self.governance.stake_revisions.get(&validator).copied().unwrap_or(0)
     }
 
     /// The changes with which the last height ended its era, if it did.
@@ -112,7 +163,7 @@ impl Ledger {
     }
 
     /// As they will be once all that has passed is in force.
-    pub fn coming_rules(&self) -> &Rules {
+    pub fn coming_rules(&self) -> Rules {
         self.governance.coming_rules(&self.rules)
     }
 
@@ -120,7 +171,7 @@ impl Ledger {
     pub fn proposal(&self, validator: ValidatorId, changes: Vec<Change>) -> Proposal {
         let motion = Motion { validator, serial: self.next_serial(validator), changes };
         let open = self.governance.open.get(&validator).map(|open| open.id);
-        Proposal::new(motion, open, self.coming_rules())
+        Proposal::new(motion, open, &self.coming_rules())
     }
 
     /// Those that were in force when it was logged.

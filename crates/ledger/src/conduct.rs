@@ -2,7 +2,7 @@
 //! since an honest machine can be wrong in any way. So a lie told in one must at least show.
 
 use crate::{Class, OpenBlock, SECOND_US, Vote, margins::is_borne_out, near_limit_us};
-use lattice_protocol::{Factor, Rules, ValidatorId};
+use lattice_protocol::{Factor, Finding, Rules, Side, ValidatorId};
 use lattice_rules::{Bounds, Span};
 use serde::{Deserialize, Serialize};
 
@@ -13,52 +13,92 @@ const FLAGGING_DOUBT: u8 = 8 * REFUTED_DOUBT;
 const MOST_DOUBT: u8 = 2 * FLAGGING_DOUBT;
 /// Bad blocks may be too rare for a mended machine to clear its name by voting on them.
 const FLAG_US: u64 = 3600 * SECOND_US;
+/// A lying third reaches this margin in about one order of a hundred, far too seldom to make doubt
+/// grow. A wider one is out of the others' reach, since a block closes once liars and they have one.
+const REFUTING_MARGIN: u16 = 7;
 
 /// What became of one vote.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Mark {
     pub is_outvoted: bool,
-    is_refuted: bool,
+    class: Class,
+    refutation: Option<Refutation>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Refutation {
+    /// A machine that is slower on this block than on its probe would vote so.
+    TooLong,
+    /// Too short a time, or another result.
+    Unexplained,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Doubt {
+    level: u8,
+    raised_us: u64,
+}
+
+impl Doubt {
+    fn level(&self, now_us: u64) -> u8 {
+        if now_us < self.raised_us + FLAG_US { self.level } else { 0 }
+    }
+
+    fn raise(&mut self, now_us: u64) {
+        let level = (self.level(now_us) + REFUTED_DOUBT).min(MOST_DOUBT);
+        *self = Self { level, raised_us: now_us };
+    }
+
+    fn ease(&mut self) {
+        self.level = self.level.saturating_sub(1);
+    }
+}
+
+/// The counts are those of [`lattice_protocol::Work`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conduct {
-    /// Its votes on blocks that got a class.
-    pub votes: u64,
-    /// Those that did not help the class that won, or helped the other one and were refuted.
-    pub outvoted: u64,
-    /// Those that were far from the others. A block that is merely near a limit causes none.
-    pub refuted: u64,
+    pub(crate) outvoted: u64,
+    pub(crate) refuted: u64,
     /// By class, so that true votes on the many short blocks do not hide lies on the few bad ones.
-    doubts: [u8; 2],
-    refuted_us: u64,
+    unexplained: [Doubt; 2],
+    /// Only votes against short blocks raise it, so slowness that harms no block flags no one.
+    too_long: Doubt,
 }
 
 impl Conduct {
-    /// Whether it keeps casting votes that are refuted: it lies, or its machine is badly off.
+    /// Whether it has either flag.
     pub fn is_flagged(&self, now_us: u64) -> bool {
-        self.doubts.iter().any(|&doubt| doubt >= FLAGGING_DOUBT)
-            && now_us < self.refuted_us + FLAG_US
+        self.is_often_outvoted(now_us) || self.is_often_refuted(now_us)
     }
 
-    pub(crate) fn note(&mut self, class: Class, mark: Mark, now_us: u64) {
-        if now_us >= self.refuted_us + FLAG_US {
-            self.doubts = [0; 2];
-        }
-        let doubt = &mut self.doubts[class as usize];
-        self.votes += 1;
-        self.outvoted += u64::from(mark.is_outvoted);
-        if mark.is_refuted {
-            *doubt = (*doubt + REFUTED_DOUBT).min(MOST_DOUBT);
-            (self.refuted, self.refuted_us) = (self.refuted + 1, now_us);
-        } else if !mark.is_outvoted {
-            *doubt = doubt.saturating_sub(1);
+    pub(crate) fn is_often_outvoted(&self, now_us: u64) -> bool {
+        self.too_long.level(now_us) >= FLAGGING_DOUBT
+    }
+
+    pub(crate) fn is_often_refuted(&self, now_us: u64) -> bool {
+        self.unexplained.iter().any(|doubt| doubt.level(now_us) >= FLAGGING_DOUBT)
+    }
+
+    pub(crate) fn note(&mut self, Mark { is_outvoted, class, refutation }: Mark, now_us: u64) {
+        self.outvoted += u64::from(is_outvoted);
+        self.refuted += u64::from(refutation.is_some());
+        match (refutation, is_outvoted) {
+            (Some(Refutation::Unexplained), _) => self.unexplained[class as usize].raise(now_us),
+            (Some(Refutation::TooLong), true) => self.too_long.raise(now_us),
+            (None, false) => {
+                self.unexplained[class as usize].ease();
+                if class == Class::Short {
+                    self.too_long.ease();
+                }
+            }
+            _ => {}
         }
     }
 }
 
-/// One for each vote on a block that has closed with this class.
-pub(crate) fn marks(rules: &Rules, open: &OpenBlock, class: Class) -> Vec<(ValidatorId, Mark)> {
+/// One for each vote on a block that has closed, if it has a class.
+pub(crate) fn marks(rules: &Rules, open: &OpenBlock) -> Vec<(ValidatorId, Mark)> {
+    let Some(class) = open.class else { return Vec::new() };
     let [wins, loses] = match class {
         Class::Short => [Vote::is_for, Vote::is_against],
         Class::Bad => [Vote::is_against, Vote::is_for],
@@ -73,9 +113,14 @@ pub(crate) fn marks(rules: &Rules, open: &OpenBlock, class: Class) -> Vec<(Valid
     let mark = |id| {
         let vote = open.vote(id);
         let bounds = if loses(vote) { bounds } else { wider };
-        let is_refuted =
-            is_clear && span(rules, open, id).is_some_and(|it| bounds.excludes(it).is_some());
-        Mark { is_outvoted: is_clear && (!wins(vote) || (loses(vote) && is_refuted)), is_refuted }
+        let side = span(rules, open, id).and_then(|it| bounds.excludes(it)).filter(|_| is_clear);
+        let is_invalid = || open.readings.get(&id).is_some_and(|it| it.finding == Finding::Invalid);
+        let refutation = side.map(|side| match side {
+            Side::TooHigh if !is_invalid() => Refutation::TooLong,
+            _ => Refutation::Unexplained,
+        });
+        let is_outvoted = is_clear && (!wins(vote) || (loses(vote) && side.is_some()));
+        Mark { is_outvoted, class, refutation }
     };
     (0..rules.validators).filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
 }
@@ -91,8 +136,9 @@ fn span(rules: &Rules, open: &OpenBlock, voter: ValidatorId) -> Option<Span> {
 /// Like R2's, with a margin in place of a quorum: liars can be most of those who have voted.
 fn agreed_bounds(rules: &Rules, open: &OpenBlock) -> Bounds {
     let spans = Vec::from_iter((0..rules.validators).map(|id| span(rules, open, id)));
+    let margin = REFUTING_MARGIN.min(rules.faulty() as u16 + 1);
     let is_agreed = |says: &dyn Fn(Span) -> bool| {
-        is_borne_out(rules, open, |id| spans[usize::from(id)].is_some_and(says))
+        open.order.with_margin(margin, |id| spans[usize::from(id)].is_some_and(says)).is_some()
     };
     let mut ends_us = Vec::from_iter(spans.iter().flatten().map(|span| span.lower_us));
     ends_us.sort_unstable();

@@ -54,6 +54,18 @@ pub enum Denial {
         "new rules must name those that they were made from, or they could undo others: use `lattice propose` of release 0.5.0 or later, or /v1/proposals"
     )]
     UnfoundedRules,
+    #[error("shard {0} is open already, or will be by a motion that has passed")]
+    OpenShard(u16),
+    #[error("shard {0} is retired, or will be by a motion that has passed")]
+    RetiredShard(u16),
+    #[error("one motion changes the stake of validator {0} twice")]
+    StakedTwice(ValidatorId),
+    #[error("seat {0} is about to go to a new operator; its stake can be changed after that")]
+    SeatIsGiven(ValidatorId),
+    #[error(
+        "since it was made, another change of validator {0}'s stake has passed, or the seat has changed hands; see whether it is still due"
+    )]
+    OtherStake(ValidatorId),
     #[error("the motion waits until the newcomers of other seats hold the whole history")]
     TooManyNovices,
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
@@ -121,10 +133,16 @@ pub(crate) struct Governance {
     owed_change: Option<Change>,
     /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
     pub novices: Signers,
+    /// See [`lattice_protocol::StakeChange::revision`]. A seat that is left out has 0.
+    pub stake_revisions: BTreeMap<ValidatorId, u32>,
 }
 
 fn seats_given(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
     motion.changes.iter().filter(|change| change.gives_a_seat()).filter_map(Change::validator)
+}
+
+fn seats_staked(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
+    motion.changes.iter().filter_map(Change::stake).map(|stake| stake.validator)
 }
 
 /// Those whose next holders may come with an empty disk. An operator who has lost its keys may
@@ -143,13 +161,23 @@ fn shared_key(motion: &Motion, other: &Motion) -> Option<ValidatorId> {
 /// rules names all the rules, and a change to a seat was meant for the operator who had it.
 fn is_overtaken(open: &Motion, passed: &Motion) -> bool {
     let is_given = |seat| seats_given(passed).any(|given| given == seat);
+    let is_staked = |seat| seats_staked(passed).any(|staked| staked == seat);
+    let opens_or_shuts =
+        |shard| passed.changes.iter().filter_map(Change::opening).any(|it| it.0 == shard);
     open.new_rules().and(passed.new_rules()).is_some()
+        || open.changes.iter().filter_map(Change::shard).any(opens_or_shuts)
+        || seats_staked(open).any(|seat| is_given(seat) || is_staked(seat))
         || open.changes.iter().filter_map(Change::validator).any(is_given)
         || shared_key(open, passed).is_some()
 }
 
 fn without(seats: &Signers, validator: ValidatorId) -> Signers {
     seats.iter().filter(|&seat| seat != validator).collect()
+}
+
+fn revise(revisions: &mut BTreeMap<ValidatorId, u32>, seat: ValidatorId) {
+    let revision = revisions.entry(seat).or_default();
+    *revision = revision.wrapping_add(1);
 }
 
 impl Governance {
@@ -214,8 +242,13 @@ impl Governance {
         if *replaces != open {
             return Err(open.map_or(Denial::NothingToReplace, Denial::OtherMotion));
         }
-        let is_current = amends.as_ref() == motion.new_rules().map(|_| self.coming_rules(rules));
-        is_current.then_some(()).ok_or(Denial::OtherRules)
+        let coming = self.coming_rules(rules);
+        if amends.as_ref() != motion.new_rules().map(|_| &coming) {
+            return Err(Denial::OtherRules);
+        }
+        let mut new_rules = motion.changes.iter().filter_map(Change::new_rules);
+        let keeps_shards = new_rules.all(|new| new.shards == coming.shards);
+        keeps_shards.then_some(()).ok_or(ChangeError::FixedRule.into())
     }
 
     /// G2. The first rotation to be logged wins, and a seat that a quorum has taken away cannot be
@@ -274,8 +307,13 @@ impl Governance {
     }
 
     /// As they will be once all that has passed is in force.
-    pub fn coming_rules<'a>(&'a self, present: &'a Rules) -> &'a Rules {
-        self.scheduled.iter().rev().find_map(|passed| passed.motion.new_rules()).unwrap_or(present)
+    pub fn coming_rules(&self, present: &Rules) -> Rules {
+        present.after(self.coming_changes())
+    }
+
+    /// Those that have passed, in the order in which they will be made.
+    pub fn coming_changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.scheduled.iter().flat_map(|passed| &passed.motion.changes)
     }
 
     /// Takes one that is wanted.
@@ -338,6 +376,7 @@ impl Governance {
         let soonest = (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS);
         let height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
         self.open.retain(|_, open| !is_overtaken(&open.motion, &motion));
+        seats_staked(&motion).for_each(|seat| revise(&mut self.stake_revisions, seat));
         self.scheduled.push(Scheduled { height, id: motion.id(), motion });
     }
 
@@ -370,6 +409,7 @@ impl Governance {
             }
             if change.gives_a_seat() {
                 self.authors.entry(validator).or_default().rested_us = 0;
+                revise(&mut self.stake_revisions, validator);
             }
         }
     }

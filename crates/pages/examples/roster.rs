@@ -19,10 +19,7 @@ fn entry(validator: u16) -> ValidatorEntry {
         absent: is_one_in(9),
         refused_ratio: is_one_in(300),
         double_report: is_one_in(150),
-        votes: 0,
-        outvoted_votes: 0,
-        refuted_votes: 0,
-        often_refuted: false,
+        work: <_>::default(),
         suspected_co_scaler: is_one_in(30),
     }
 }

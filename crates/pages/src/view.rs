@@ -1,7 +1,6 @@
 //! Wording and HTML shared by the live page and the run report. `maud` escapes all text.
 
 use lattice_api::wire::{PenaltyEntry, alarm_cause, word};
-use lattice_ledger::INITIAL_STAKE;
 use lattice_protocol::{Alarm, Decision, Evidence, Finding, ValidatorId, Verdict};
 use maud::{DOCTYPE, Markup, html};
 
@@ -51,14 +50,6 @@ pub fn counted(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
-/// As a share of the first stake.
-pub fn stake(amount: u64) -> String {
-    match amount * 1000 / INITIAL_STAKE {
-        0 if amount > 0 => "under 0.1%".into(),
-        permille => format!("{}%", permille as f64 / 10.0),
-    }
-}
-
 pub fn thousands(amount: u64) -> String {
     match amount / 1000 {
         0 => amount.to_string(),
@@ -71,7 +62,7 @@ pub fn stake_lost(verdict: &Verdict, validator: ValidatorId) -> Markup {
         @match PenaltyEntry::new(verdict, validator).lost {
             None => span.muted { "not recorded" },
             Some(0) => "none was left",
-            Some(lost) => { (stake(lost)) " " span.muted.wide { "(" (thousands(lost)) ")" } },
+            Some(lost) => (thousands(lost)),
         }
     }
 }

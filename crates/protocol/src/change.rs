@@ -1,8 +1,8 @@
-//! Changes to a network's keys, addresses and rules, and the motions that ask for them.
+//! Changes to a network's keys, addresses, shards, stakes and rules, and the motions that ask for them.
 
 use crate::{
-    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, Rules, RulesError, Statement,
-    ValidatorId, points,
+    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS, Rules,
+    RulesError, StakeChange, Statement, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,11 +25,19 @@ pub enum Change {
         #[schema(value_type = String)]
         key: HexBytes<32>,
     },
-    /// All the rules, as they are to be.
+    /// All the rules, as they are to be. It leaves the number of shards as it finds it.
     Rules(Rules),
-    /// Whatever else a later protocol can change. It leaves the keys and these rules as they are, so
-    /// a client need only hash it.
+    /// A change of stake, or whatever else a later protocol can change. It leaves the keys, the
+    /// shards and these rules as they are, so a client need only hash it.
     Extension(Extension),
+    /// A shard with the next number, or a retired one that opens again with its slots as they were.
+    AddShard {
+        shard: u16,
+        #[schema(value_type = String)]
+        key: HexBytes<32>,
+    },
+    /// It takes no more blocks. It keeps its number and its verdicts.
+    RetireShard { shard: u16 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,8 +62,14 @@ pub enum ChangeError {
     ProducerKey(u16),
     #[error("the new address of validator {0} is not HOST:PORT in at most 255 ASCII characters")]
     Address(ValidatorId),
-    #[error("the numbers of validators and shards never change")]
+    #[error("a change of the rules must leave the numbers of validators and shards as they are")]
     FixedRule,
+    #[error("shards are numbered below {MAX_SHARDS}; a retired one can be added again")]
+    TooManyShards,
+    #[error("a new shard must have the next number, which is {0}")]
+    NextShard(u16),
+    #[error("the stake of validator {0} must change by at least 1 and at most {MAX_AMOUNT}")]
+    Amount(ValidatorId),
     #[error("this protocol has no such change")]
     Extension,
     #[error("the new rules are refused: {0}")]
@@ -71,13 +85,13 @@ fn is_address(address: &str) -> bool {
 }
 
 impl Change {
-    /// The seat that it concerns.
+    /// The seat whose keys, address or operator it changes.
     pub fn validator(&self) -> Option<ValidatorId> {
         match self {
             Self::Keys { validator, .. }
             | Self::Address { validator, .. }
             | Self::Seat { validator, .. } => Some(*validator),
-            Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => None,
+            _ => None,
         }
     }
 
@@ -87,9 +101,7 @@ impl Change {
             Self::Keys { validator, identity } | Self::Seat { validator, identity, .. } => {
                 Some((*validator, identity))
             }
-            Self::Address { .. } | Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => {
-                None
-            }
+            _ => None,
         }
     }
 
@@ -98,7 +110,36 @@ impl Change {
             Self::Address { validator, address } | Self::Seat { validator, address, .. } => {
                 Some((*validator, address))
             }
-            Self::Keys { .. } | Self::Producer { .. } | Self::Rules(_) | Self::Extension(_) => None,
+            _ => None,
+        }
+    }
+
+    /// The shard that it concerns.
+    pub fn shard(&self) -> Option<u16> {
+        match *self {
+            Self::RetireShard { shard } => Some(shard),
+            _ => self.new_producer().map(|(shard, _)| shard),
+        }
+    }
+
+    /// The shard that it gives a key, and that key.
+    pub fn new_producer(&self) -> Option<(u16, HexBytes<32>)> {
+        match *self {
+            Self::Producer { shard, key } | Self::AddShard { shard, key } => Some((shard, key)),
+            _ => None,
+        }
+    }
+
+    pub fn stake(&self) -> Option<StakeChange> {
+        if let Self::Extension(extension) = self { StakeChange::read(extension) } else { None }
+    }
+
+    /// The shard that it adds or retires, and whether that then takes blocks.
+    pub fn opening(&self) -> Option<(u16, bool)> {
+        match *self {
+            Self::AddShard { shard, .. } => Some((shard, true)),
+            Self::RetireShard { shard } => Some((shard, false)),
+            _ => None,
         }
     }
 
@@ -110,20 +151,32 @@ impl Change {
         matches!(self, Self::Seat { .. })
     }
 
-    /// Whether it names only what a network with these rules has.
+    /// Whether it names only what a network with these rules has. A new shard's number also depends
+    /// on the changes before it: see [`Self::follows`].
     pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
-        match (self, self.validator()) {
+        match (self, self.validator().or(self.stake().map(|stake| stake.validator))) {
             (_, Some(id)) if id >= rules.validators => Err(ChangeError::UnknownValidator(id)),
-            (&Self::Producer { shard, .. }, _) if shard >= rules.shards => {
+            (&Self::Producer { shard, .. } | &Self::RetireShard { shard }, _)
+                if shard >= rules.shards =>
+            {
                 Err(ChangeError::UnknownShard(shard))
             }
-            (Self::Rules(new), _)
-                if (new.validators, new.shards) != (rules.validators, rules.shards) =>
-            {
+            (Self::AddShard { shard: MAX_SHARDS.., .. }, _) => Err(ChangeError::TooManyShards),
+            (Self::Rules(new), _) if new.validators != rules.validators => {
                 Err(ChangeError::FixedRule)
             }
             (Self::Rules(new), _) => new.validate_v1().map_err(ChangeError::Rules),
             _ => Ok(()),
+        }
+    }
+
+    /// Whether it can be made just when these are the rules.
+    pub fn follows(&self, rules: &Rules) -> Result<(), ChangeError> {
+        match *self {
+            Self::AddShard { shard, .. } if shard > rules.shards => {
+                Err(ChangeError::NextShard(rules.shards))
+            }
+            _ => self.fits(rules),
         }
     }
 
@@ -134,11 +187,17 @@ impl Change {
         }
         match (self, self.new_identity()) {
             (_, Some((id, new))) => new.check().map_err(|why| ChangeError::Identity(id, why)),
-            (Self::Producer { shard, key }, _) if !points::is_signing_key(key) => {
+            (Self::Producer { shard, key } | Self::AddShard { shard, key }, _)
+                if !points::is_signing_key(key) =>
+            {
                 Err(ChangeError::ProducerKey(*shard))
             }
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
-            (Self::Extension(_), _) => Err(ChangeError::Extension),
+            (Self::Extension(_), _) => {
+                let stake = self.stake().ok_or(ChangeError::Extension)?;
+                let is_amount = (1..=MAX_AMOUNT).contains(&stake.amount.unsigned_abs());
+                is_amount.then_some(()).ok_or(ChangeError::Amount(stake.validator))
+            }
             _ => Ok(()),
         }
     }
@@ -155,6 +214,8 @@ impl Change {
             Self::Producer { shard, key } => (3, *shard, key.0.to_vec()),
             Self::Rules(rules) => (4, 0, rules.to_bytes()),
             Self::Extension(extension) => (5, 0, extension.0.clone()),
+            Self::AddShard { shard, key } => (6, *shard, key.0.to_vec()),
+            Self::RetireShard { shard } => (7, *shard, Vec::new()),
         };
         [&[kind][..], &subject.to_be_bytes(), &content].concat()
     }
@@ -168,6 +229,19 @@ impl Change {
     /// Zeros for an empty list.
     pub fn digest_of(changes: &[Self]) -> Digest {
         changes.iter().rfold(Digest::default(), |rest, change| change.digest_before(&rest))
+    }
+}
+
+impl Rules {
+    /// As they are once these changes have been made, in this order.
+    pub fn after<'a>(&self, changes: impl IntoIterator<Item = &'a Change>) -> Self {
+        changes.into_iter().fold(self.clone(), |rules, change| match *change {
+            Change::Rules(ref new) => Self { shards: rules.shards, ..*new },
+            Change::AddShard { shard, .. } => {
+                Self { shards: rules.shards.max(shard.saturating_add(1)), ..rules }
+            }
+            _ => rules,
+        })
     }
 }
 

@@ -1,5 +1,5 @@
-//! What a header's `snapshot` commits to. A client can open two parts of it without the snapshot
-//! itself: the stakes, and the changes with which an era ends.
+//! What a header's `snapshot` commits to. A client can open three parts of it without the snapshot
+//! itself: the stakes, the counts of work, and the changes with which an era ends.
 
 use crate::{Digest, Finality, Handover, HexBytes, ProofError, Succession};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,8 @@ pub const SNAPSHOT_HEIGHTS: u64 = 64;
 
 /// No snapshot of protocol 1 starts like this: it would have more backers than validators.
 const TAG: &[u8] = b"lattice-snapshot";
+/// Nor does the ledger of any protocol, for the same reason.
+const WORK_TAG: &[u8] = b"lattice-work";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -18,8 +20,36 @@ pub struct Checkpoint {
     pub stakes: Digest,
     /// See [`crate::Change::digest_of`]. Zeros unless an era ends at this height.
     pub changes: Digest,
-    /// Of the encoded ledger and tree of verdicts.
+    /// See [`Self::state_of`]. Before protocol 5, the digest of the encoded ledger.
     pub state: Digest,
+}
+
+/// A snapshot of protocol 2 or later.
+pub struct SnapshotParts<'a> {
+    pub checkpoint: Checkpoint,
+    /// The ledger, and the edge of the tree of verdicts.
+    pub encoded: &'a [u8],
+    /// The digest of that, if the snapshot also commits to counts of work.
+    pub beside_work: Option<Digest>,
+}
+
+impl<'a> SnapshotParts<'a> {
+    pub fn read(snapshot: &'a [u8]) -> Option<Self> {
+        let (height, rest) = snapshot.strip_prefix(TAG)?.split_first_chunk()?;
+        let (&stakes, rest) = rest.split_first_chunk()?;
+        let (&changes, rest) = rest.split_first_chunk()?;
+        let (work, encoded) =
+            rest.strip_prefix(WORK_TAG).and_then(<[u8]>::split_first_chunk).unzip();
+        let encoded = encoded.unwrap_or(rest);
+        let ledger = Digest::of(&[encoded]);
+        let checkpoint = Checkpoint {
+            height: u64::from_be_bytes(*height),
+            stakes: HexBytes(stakes),
+            changes: HexBytes(changes),
+            state: work.map_or(ledger, |&work| Checkpoint::state_of(&HexBytes(work), &ledger)),
+        };
+        Some(Self { checkpoint, encoded, beside_work: work.and(Some(ledger)) })
+    }
 }
 
 impl Checkpoint {
@@ -27,20 +57,19 @@ impl Checkpoint {
         Digest::of(&[&stakes.into_iter().flat_map(u64::to_be_bytes).collect::<Vec<u8>>()])
     }
 
-    /// What a snapshot's bytes start with. The encoded state follows.
+    /// What a snapshot's bytes start with.
     pub fn head(height: u64, stakes: &Digest, changes: &Digest) -> Vec<u8> {
         [TAG, &height.to_be_bytes(), &stakes.0, &changes.0].concat()
     }
 
-    /// A snapshot's checkpoint and its encoded state. `None` for a snapshot of protocol 1.
-    pub fn read(snapshot: &[u8]) -> Option<(Self, &[u8])> {
-        let (height, rest) = snapshot.strip_prefix(TAG)?.split_first_chunk()?;
-        let (stakes, rest) = rest.split_first_chunk()?;
-        let (changes, encoded) = rest.split_first_chunk()?;
-        let (height, state) = (u64::from_be_bytes(*height), Digest::of(&[encoded]));
-        let checkpoint =
-            Self { height, stakes: HexBytes(*stakes), changes: HexBytes(*changes), state };
-        Some((checkpoint, encoded))
+    /// What comes between that and the encoded ledger, from protocol 5 on.
+    pub fn work_head(work: &Digest) -> Vec<u8> {
+        [WORK_TAG, &work.0].concat()
+    }
+
+    /// The verifiers of earlier releases never open `state`, so the counts of work go in there.
+    pub fn state_of(work: &Digest, ledger: &Digest) -> Digest {
+        Digest::of(&[&Self::work_head(work), &ledger.0])
     }
 
     pub fn digest(&self) -> Digest {
@@ -49,7 +78,8 @@ impl Checkpoint {
 
     /// What a header names these bytes by, in any protocol.
     pub fn digest_of_snapshot(snapshot: &[u8]) -> Digest {
-        Self::read(snapshot).map_or_else(|| Digest::of(&[snapshot]), |(read, _)| read.digest())
+        let parts = SnapshotParts::read(snapshot);
+        parts.map_or_else(|| Digest::of(&[snapshot]), |parts| parts.checkpoint.digest())
     }
 }
 

@@ -1,8 +1,8 @@
 //! The genesis file: a network's rules and keys.
 
 use crate::{
-    Anchor, Digest, HexBytes, Identity, IdentityError, PROTOCOL_VERSION, Rules, RulesError, Secret,
-    ValidatorId, points,
+    Anchor, Digest, HexBytes, INITIAL_STAKE, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION,
+    Rules, RulesError, Secret, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -30,6 +30,9 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference_probe_ns: Option<u32>,
     pub validators: Vec<Member>,
+    /// What each validator began with. Left out if all had 1,000,000,000.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stakes: Vec<u64>,
     /// Each shard's producer's Ed25519 key.
     #[schema(value_type = Vec<String>)]
     pub producers: Vec<HexBytes<32>>,
@@ -46,6 +49,10 @@ pub enum GenesisError {
     Rules(#[from] RulesError),
     #[error("reference_probe_ns must be above zero, and needs protocol version 2 or later")]
     Reference,
+    #[error(
+        "stakes must list one amount for each validator, from 1 to {MAX_AMOUNT}, and need protocol version 5 or later"
+    )]
+    Stakes,
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
     #[error("the key of {0} {1} is not a valid public key")]
@@ -72,14 +79,28 @@ impl Genesis {
             testnet: true,
             reference_probe_ns: None,
             validators: (0..rules.validators).map(member).collect(),
+            stakes: Vec::new(),
             producers: (0..rules.shards).map(producer).collect(),
             rules,
             anchors: Vec::new(),
         }
     }
 
+    /// What the seat's first operator began with.
+    pub fn stake_of(&self, validator: ValidatorId) -> u64 {
+        self.stakes.get(usize::from(validator)).copied().unwrap_or(INITIAL_STAKE)
+    }
+
     /// The network's id, which every signature covers, directly or through a history's id.
     pub fn id(&self) -> Digest {
+        let stakes = Vec::from_iter(self.stakes.iter().flat_map(|stake| stake.to_be_bytes()));
+        match self.id_without_stakes() {
+            id if stakes.is_empty() => id,
+            id => Digest::of(&[b"lattice-staked-genesis", &id.0, &stakes]),
+        }
+    }
+
+    fn id_without_stakes(&self) -> Digest {
         let keys = self.validators.iter().flat_map(|member| member.identity.keys());
         let keys: Vec<u8> = keys.chain(self.producers.iter().flat_map(|key| key.0)).collect();
         let pinned = self.reference_probe_ns.map(u32::to_be_bytes);
@@ -132,6 +153,12 @@ impl Genesis {
             if usize::from(stated) != listed {
                 return Err(GenesisError::Count { what, stated, listed });
             }
+        }
+        let are_stakes = self.version >= 5
+            && self.stakes.len() == self.validators.len()
+            && self.stakes.iter().all(|stake| (1..=MAX_AMOUNT).contains(stake));
+        if !self.stakes.is_empty() && !are_stakes {
+            return Err(GenesisError::Stakes);
         }
         let mut owners = HashMap::new();
         for (index, Member { identity, .. }) in self.validators.iter().enumerate() {

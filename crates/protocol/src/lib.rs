@@ -19,16 +19,18 @@ mod points;
 mod proof;
 mod rules;
 mod seats;
+mod stake;
 mod succession;
 pub mod text;
 mod verdict;
 mod versioned;
+mod work;
 
 pub use anchor::{Anchor, Notarized};
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Change, ChangeError, MAX_MOTION_CHANGES, Motion};
-pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, StakeProof};
+pub use checkpoint::{Checkpoint, SNAPSHOT_HEIGHTS, SnapshotParts, StakeProof};
 pub use committee::{
     Committee, KeyRegister, KeyUse, PetitionError, Seating, SignatureError, is_signed_by,
 };
@@ -43,10 +45,12 @@ pub use keys::{Identity, IdentityError, KeyProof, Secret};
 pub use lanes::{LaneCount, LaneCountError, Lanes};
 pub use petition::{Approval, Arrival, Custody, Petition, Proposal};
 pub use proof::{Finality, Proof, ProofError, VoteKind};
-pub use rules::{BLOCK_LIFE_US, Factor, Rules, RulesError};
+pub use rules::{BLOCK_LIFE_US, Factor, MAX_SHARDS, Rules, RulesError};
 pub use seats::Seats;
+pub use stake::{INITIAL_STAKE, MAX_AMOUNT, StakeChange};
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
 pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, Side, Verdict};
+pub use work::{Work, WorkError, WorkProof};
 
 /// A seat: a position in the genesis file's list of validators.
 pub type ValidatorId = u16;

@@ -5,6 +5,8 @@ use utoipa::ToSchema;
 
 /// What the rules may let a block take after it was logged. That leaves P5 ten seconds for ordering.
 pub const BLOCK_LIFE_US: u64 = 50_000_000;
+/// The retired ones count too.
+pub const MAX_SHARDS: u16 = 1024;
 /// The longest height at which the promises hold beside faults.
 const SLOW_HEIGHT_US: u64 = 2_000_000;
 /// Below it, simulated noisy machines are slashed in a small network.
@@ -51,6 +53,7 @@ impl From<Factor> for f64 {
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
     pub validators: u16,
+    /// With those that are retired.
     pub shards: u16,
     /// Vouchers that make a block backed.
     pub backers: u16,
@@ -218,7 +221,7 @@ impl Rules {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         first_unmet(&[
             ((4..=2000).contains(&self.validators), "validators must be from 4 to 2000"),
-            ((1..=1024).contains(&self.shards), "shards must be from 1 to 1024"),
+            ((1..=MAX_SHARDS).contains(&self.shards), "shards must be from 1 to 1024"),
             (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
             (seats <= self.validators.into(), "backers + checkers must not exceed validators"),
             (self.slash_factor.0 > 1000, "slash_factor must be above 1"),

@@ -63,6 +63,7 @@ pub async fn get_validator(
         address: succession.current().genesis().validators[usize::from(validator)].address.clone(),
         holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
+        stake_revision: history.ledger().stake_revision(validator),
         height: Some(history.header().height),
     }))
 }

@@ -2,7 +2,9 @@
 
 use super::Outcome;
 use lattice_ledger::Ledger;
-use lattice_protocol::{Change, Digest, Handover, HexBytes, Motion, Rules, Tenure, ValidatorId};
+use lattice_protocol::{
+    Change, Digest, Handover, HexBytes, Motion, Rules, StakeChange, Tenure, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use utoipa::ToSchema;
@@ -52,6 +54,9 @@ pub struct MotionPage {
     /// The seats whose new holders have yet to say that they hold the whole history.
     #[serde(default)]
     pub novices: Vec<ValidatorId>,
+    /// The shards that take no more blocks.
+    #[serde(default)]
+    pub retired_shards: Vec<u16>,
     /// The `from` of the next page.
     pub next: usize,
     pub total: usize,
@@ -138,9 +143,9 @@ impl MotionEntry {
 
     /// The rules that its own would replace: the latest that have passed before it, or else the
     /// `present` ones. `all` is in the order of [`MotionPage::motions`].
-    pub fn rules_before<'a>(&self, all: &'a [Self], present: &'a Rules) -> &'a Rules {
+    pub fn rules_before(&self, all: &[Self], present: &Rules) -> Rules {
         let earlier = all.iter().take_while(|it| it.has_passed() && it.id != self.id);
-        earlier.filter_map(|it| it.motion.new_rules()).last().unwrap_or(present)
+        present.after(earlier.flat_map(|it| &it.motion.changes))
     }
 
     /// Whether it needs no more approvals.
@@ -213,9 +218,20 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             identity.signing_key
         ),
         Change::Producer { shard, key } => format!("shard {shard}'s producer gets the key {key}"),
-        Change::Extension(_) => "a change that only a later protocol knows".into(),
-        Change::Rules(after) => {
-            let pairs = rule_values(before).into_iter().zip(rule_values(after));
+        Change::AddShard { shard, key } => {
+            format!("shard {shard} opens, for the producer with the key {key}")
+        }
+        Change::RetireShard { shard } => format!("shard {shard} is retired, and its verdicts stay"),
+        Change::Extension(_) => match change.stake() {
+            Some(StakeChange { validator, revision, amount }) => {
+                let (way, amount) =
+                    (if amount < 0 { "falls" } else { "rises" }, amount.unsigned_abs());
+                format!("validator {validator}'s stake {way} by {amount} (revision {revision})")
+            }
+            None => "a change that only a later protocol knows".into(),
+        },
+        Change::Rules(_) => {
+            let pairs = rule_values(before).into_iter().zip(rule_values(&before.after([change])));
             let differences: Vec<_> = pairs
                 .filter(|(old, new)| old != new)
                 .map(|((name, old), (_, new))| format!("{name} goes from {old} to {new}"))

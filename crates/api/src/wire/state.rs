@@ -2,7 +2,7 @@
 
 use super::Holder;
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US, Vote};
-use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict};
+use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict, Work};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -30,18 +30,9 @@ pub struct ValidatorEntry {
     pub double_report: bool,
     /// Its reports look as if it scales its time and ratio together. This has no effect on it.
     pub suspected_co_scaler: bool,
-    /// Its operator's votes on blocks that got a class.
+    /// What its operator has done. `/v1/work` proves it.
     #[serde(default)]
-    pub votes: u64,
-    /// Those that did not help the class that won.
-    #[serde(default)]
-    pub outvoted_votes: u64,
-    /// Those of the outvoted that were further from the winning votes than `slash_factor`.
-    #[serde(default)]
-    pub refuted_votes: u64,
-    /// Its votes keep being refuted: it lies, or its machine is badly off. That costs no stake.
-    #[serde(default)]
-    pub often_refuted: bool,
+    pub work: Work,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -62,6 +53,9 @@ pub struct ValidatorDetail {
     /// What the seat's next motion must have.
     #[serde(default)]
     pub next_serial: u32,
+    /// What the next change of its stake must have.
+    #[serde(default)]
+    pub stake_revision: u32,
     /// The final height of this view. Nodes before 0.4.0 leave it out.
     pub height: Option<u64>,
 }
@@ -190,10 +184,7 @@ impl ValidatorEntry {
             refused_ratio: false,
             double_report: false,
             suspected_co_scaler: ledger.is_suspected_co_scaler(validator),
-            votes: state.conduct.votes,
-            outvoted_votes: state.conduct.outvoted,
-            refuted_votes: state.conduct.refuted,
-            often_refuted: state.conduct.is_flagged(ledger.now_us()),
+            work: ledger.work(validator),
         };
         let mut entries: Vec<_> = (0..).zip(ledger.validators()).map(entry).collect();
         for offence in ledger.offences() {
@@ -211,7 +202,8 @@ impl ValidatorEntry {
         self.flag_states().into_iter().filter_map(|(name, is_set)| is_set.then_some(name))
     }
 
-    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 7] {
+    pub(crate) fn flag_states(&self) -> [(&'static str, bool); 9] {
+        let [idle, often_outvoted, often_refuted] = self.work.flag_states();
         [
             ("slashed", self.slashes > 0),
             ("benched", self.benched),
@@ -219,7 +211,9 @@ impl ValidatorEntry {
             ("refused-ratio", self.refused_ratio),
             ("double-report", self.double_report),
             ("suspected-co-scaler", self.suspected_co_scaler),
-            ("often-refuted", self.often_refuted),
+            idle,
+            often_outvoted,
+            often_refuted,
         ]
     }
 }

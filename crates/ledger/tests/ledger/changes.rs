@@ -82,7 +82,7 @@ fn a_motion_passes_with_a_quorum_of_seats_and_takes_effect_at_its_height() {
     assert_eq!(heights(&net), [0; 0]);
 
     net.ledger.govern(49, &approvals(&motion, 19..21));
-    assert_eq!((heights(&net), net.ledger.coming_rules()), (vec![128], &rules));
+    assert_eq!((heights(&net), net.ledger.coming_rules()), (vec![128], rules.clone()));
     assert_eq!(net.ledger.wants_petition(&approvals(&motion, 25..26)[0]), Ok(false));
     net.ledger.govern(127, &[]);
     assert_eq!((net.ledger.handover(), net.ledger.rules().checkers), (None, 5));

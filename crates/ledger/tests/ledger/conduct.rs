@@ -38,8 +38,8 @@ fn a_third_that_votes_against_good_blocks_is_counted_and_flagged_until_it_stops(
     }
     assert_eq!(flagged(&net), liars());
     let counts = |id| {
-        let validator = net.ledger.validator(id);
-        (validator.conduct.votes, validator.conduct.outvoted, validator.stake)
+        let work = net.ledger.work(id);
+        (work.readings, work.outvoted, net.ledger.validator(id).stake)
     };
     assert_eq!([0, 1].map(counts), [(8, 8, INITIAL_STAKE), (8, 0, INITIAL_STAKE)]);
     run(&mut net, |_| 800);

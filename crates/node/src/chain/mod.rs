@@ -7,11 +7,11 @@ pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use pile::Pile;
 pub use state::State;
 
-use crate::NodeError;
+use crate::{NodeError, Settled};
 use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
-use lattice_protocol::{Checkpoint, Digest, Header};
+use lattice_protocol::{Checkpoint, Digest, Header, SnapshotParts, Work, WorkProof};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,18 +32,31 @@ pub struct Snapshot {
     pub bytes: Bytes,
 }
 
-/// The stakes that a snapshot's digest commits to.
+/// The stakes and the counts of work that a snapshot's digest commits to.
 #[derive(Debug)]
 pub struct Stakes {
     pub checkpoint: Checkpoint,
     pub stakes: Vec<u64>,
+    /// With the ledger's digest. `None` before protocol 5.
+    work: Option<(Vec<Work>, Digest)>,
 }
 
 impl Stakes {
     /// `None` for a snapshot of protocol 1.
     fn of(snapshot: &[u8], ledger: &Ledger) -> Option<Arc<Self>> {
-        let (checkpoint, _) = Checkpoint::read(snapshot)?;
-        Some(Arc::new(Self { checkpoint, stakes: stakes_in(ledger).collect() }))
+        let SnapshotParts { checkpoint, beside_work, .. } = SnapshotParts::read(snapshot)?;
+        let work = beside_work.map(|digest| (ledger.all_work().collect(), digest));
+        Some(Arc::new(Self { checkpoint, stakes: stakes_in(ledger).collect(), work }))
+    }
+}
+
+impl Settled {
+    /// Without its handovers. `None` until a snapshot of this protocol is final.
+    pub fn work_proof(&self) -> Option<WorkProof> {
+        let (finality, snapshot) = (self.finality.clone()?, self.stakes.as_deref()?);
+        let Checkpoint { height, stakes, changes, .. } = snapshot.checkpoint;
+        let (work, ledger) = snapshot.work.clone()?;
+        Some(WorkProof { height, work, stakes, changes, ledger, finality, handovers: Vec::new() })
     }
 }
 

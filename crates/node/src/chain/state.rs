@@ -8,7 +8,8 @@ use lattice_ledger::{Chance, Effects, Ledger, max_entries};
 use lattice_ordering::{starts_term, term_of};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, merkle::Frontier,
+    Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, SnapshotParts, Work,
+    merkle::Frontier,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -49,7 +50,8 @@ impl Hashed {
             Self::Current(ledger) => {
                 let stakes = Checkpoint::digest_of_stakes(stakes_in(ledger));
                 let changes = Change::digest_of(ledger.handover().unwrap_or_default());
-                let head = Checkpoint::head(height, &stakes, &changes);
+                let mut head = Checkpoint::head(height, &stakes, &changes);
+                head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
                 postcard::to_extend(&(ledger, verdicts), head)
                     .expect("a ledger is plain data")
                     .into()
@@ -70,14 +72,14 @@ impl State {
         };
         let ledger = FrozenLedger::genesis(genesis).map(Hashed::Frozen).unwrap_or_else(|| {
             let ledger = Ledger::new(&genesis.rules).with_reference(genesis.reference_probe_ns);
-            Hashed::Current(Arc::new(ledger))
+            Hashed::Current(Arc::new(ledger.with_stakes(&genesis.stakes)))
         });
         Self::at(header, ledger, verdicts, now)
     }
 
     /// From the bytes that `header.snapshot` names.
     pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> Option<Self> {
-        let bytes = Checkpoint::read(bytes).map_or(bytes, |(_, state)| state);
+        let bytes = SnapshotParts::read(bytes).map_or(bytes, |parts| parts.encoded);
         if header.version == PROTOCOL_VERSION {
             let (ledger, verdicts) = postcard::from_bytes(bytes).ok()?;
             return Some(Self::at(header, Hashed::Current(ledger), verdicts, now));

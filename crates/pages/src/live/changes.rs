@@ -37,7 +37,7 @@ pub fn notice(ledger: &Ledger) -> Markup {
     let count = MotionEntry::count(ledger);
     html! {
         @if count > 0 {
-            p #motions { a href="/changes" { (counted(count, "motion")) " pending" } ", to change seats, keys or rules." }
+            p #motions { a href="/changes" { (counted(count, "motion")) " pending" } ", to change seats, keys, shards, stakes or rules." }
         }
     }
 }

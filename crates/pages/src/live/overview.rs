@@ -177,6 +177,7 @@ fn shards(ledger: &Ledger, recent: &Recent) -> Markup {
                     a class={"slot " (class)} href=(block_path(shard, slot))
                         title={(shard) "/" (slot) ": " (meaning)} {}
                 }
+                @if ledger.retired_shards().contains(&shard) { span.muted { "retired" } }
             }
         } }
         p.key.muted { @for (class, meaning) in [ACCEPTED, UPHELD, REJECTED, DISPUTED, OPEN] {

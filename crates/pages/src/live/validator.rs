@@ -9,14 +9,14 @@ use super::{
 };
 use crate::{
     dispute::{Dispute, benched_for},
-    view::{claim, figures, headings, ratio, stake, stake_lost, thousands},
+    view::{claim, figures, headings, ratio, stake_lost, thousands},
 };
 use axum::{extract::State, http::Uri, response::Response};
 use lattice_api::{
     Api, History, Path, Query,
     wire::{ErrorBody, Holder, ValidatorEntry, word},
 };
-use lattice_protocol::{ValidatorId, Verdict};
+use lattice_protocol::{ValidatorId, Verdict, Work};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -37,6 +37,7 @@ pub async fn page(
         let slashes = paged_disputes(&api, &history, before, Some(validator), list)?;
         Ok(Content::live(html! {
             section #standing { (standing(&api, &history, &clock, validator)?) }
+            section #work { h2 { "Its operator's work" } (work(history.ledger().work(validator))) }
             section #slashes { h2 { "Disputes that slashed it" } (slashes) }
             section #holders { h2 { "Keys that have held this seat" } (holders(history.holders(validator)?)) }
         }))
@@ -58,12 +59,10 @@ fn standing(
     Ok(html! {
         h2 { "Validator " (validator) " " (badges(&entry, &down)) }
         (figures(&[
-            ("Stake left", stake(entry.stake)),
+            ("Stake", thousands(entry.stake)),
             ("Ratio", entry.ratio_ppm.map_or("–".into(), ratio)),
             ("Slashes", entry.slashes.to_string()),
             ("Bench", bench.unwrap_or("not on it".into())),
-            ("Votes", thousands(entry.votes)),
-            ("Outvoted", thousands(entry.outvoted_votes)),
         ]))
         @if let Some(bench) = ledger.validator(validator).benched {
             p #bench {
@@ -81,12 +80,6 @@ fn standing(
                 @else { "A full bench may release it sooner." }
             }
         }
-        @if entry.often_refuted {
-            p #refuted {
-                "Its votes keep being refuted, " (thousands(entry.refuted_votes)) " so far: it lies in its readings, "
-                "or its machine is badly off. That costs no stake."
-            }
-        }
         @if entry.absent {
             @match ledger.validator(validator).heard_us {
                 Some(heard_us) => p { "It is absent, and was last heard " (clock.ago(heard_us)) "." },
@@ -101,11 +94,32 @@ fn standing(
             }
         }
         p.muted {
-            (thousands(entry.stake)) " staked · "
             code { (history.succession().current().genesis().validators[usize::from(validator)].address) }
             " · " a href={"/v1/validators/" (validator)} { "JSON" }
         }
     })
+}
+
+fn work(work: Work) -> Markup {
+    html! {
+        (figures(&[
+            ("Readings", thousands(work.readings)),
+            ("Passes", thousands(work.passes)),
+            ("Reports", thousands(work.reports)),
+            ("Outvoted", thousands(work.outvoted)),
+            ("Refuted", thousands(work.refuted)),
+            ("Silent", thousands(work.silent)),
+            ("Late readings", thousands(work.late_readings)),
+        ]))
+        @if work.idle { p { "It is idle: it reads no block, even when it is given time for the slowest machine." } }
+        @if work.often_outvoted {
+            p { "It keeps finding good blocks far too long. It lies, or its machine is far slower on blocks than its probe shows." }
+        }
+        @if work.often_refuted {
+            p { "Its votes keep being refuted in ways that no slowness explains: too short a time, or another result." }
+        }
+        p.muted { a href="/v1/work" { "The proof" } " has the counts of the latest snapshot." }
+    }
 }
 
 fn holders(holders: Vec<Holder>) -> Markup {

@@ -3,7 +3,7 @@
 use super::{Content, frame, validator_link};
 use crate::{
     plot,
-    view::{headings, ratio, span, stake},
+    view::{headings, ratio, span, thousands},
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{Api, wire::ValidatorEntry};
@@ -53,14 +53,16 @@ pub fn roster(
         section #validators {
             h2 { "Validators, those that are down or flagged first" }
             table {
-                (headings(&["Validator", "Ratio", "Stake left", "Flags", "Bench ends"]))
+                (headings(&["Validator", "Ratio", "Stake", "Flags", "Bench ends", "Readings", "Silent"]))
                 tbody { @for entry in rows {
                     tr data-key=(entry.validator) {
                         td { (validator_link(entry.validator)) }
                         td { @if let Some(ppm) = entry.ratio_ppm { (ratio(ppm)) } }
-                        td { (stake(entry.stake)) }
+                        td { (thousands(entry.stake)) }
                         td { (badges(entry, down)) }
                         td { @if entry.benched { (bench_end(entry, now_us)) } }
+                        td { (thousands(entry.work.readings)) }
+                        td { (thousands(entry.work.silent)) }
                     }
                 } }
             }

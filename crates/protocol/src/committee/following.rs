@@ -1,7 +1,7 @@
 //! How a committee becomes the next era's. A long line of handovers is checked on several cores.
 
 use super::{Committee, decode_key, used_keys};
-use crate::{Change, Handover, ProofError, bls};
+use crate::{Change, Handover, ProofError, Rules, bls};
 use blst::min_sig::{AggregatePublicKey, PublicKey};
 use commonware_cryptography::ed25519;
 use commonware_cryptography_curve25519::signing::VerifyingKey;
@@ -28,8 +28,8 @@ impl NewKeys {
             if let Some((_, identity)) = change.new_identity() {
                 keys.signing.push(decode_key(&identity.signing_key)?);
                 keys.voting.push(PublicKey::uncompress(&identity.voting_key.0).ok()?);
-            } else if let Change::Producer { key, .. } = change {
-                keys.signing.push(decode_key(key)?);
+            } else if let Some((_, key)) = change.new_producer() {
+                keys.signing.push(decode_key(&key)?);
             }
         }
         Some(keys)
@@ -47,6 +47,14 @@ fn side_by_side<T: Send, U: Send>(
         let others = others.into_iter().map(|other| other.join().expect("no job panics"));
         first.map(&work).into_iter().chain(others).collect()
     })
+}
+
+/// `index` is in the list, or the next after it.
+fn put<T>(list: &mut Vec<T>, index: u16, item: T) {
+    match list.get_mut(usize::from(index)) {
+        Some(old) => *old = item,
+        None => list.push(item),
+    }
 }
 
 impl Committee {
@@ -118,7 +126,9 @@ impl Committee {
         if handover.era() != this.era {
             return Err(ProofError::Era { found: handover.era(), known: this.era });
         }
-        let fit = handover.changes.iter().all(|change| change.fits(this.rules()).is_ok());
+        let make =
+            |rules: Rules, change: &Change| change.follows(&rules).map(|()| rules.after([change]));
+        let fit = handover.changes.iter().try_fold(this.rules().clone(), make).is_ok();
         let keys = keys.filter(|_| fit).ok_or(ProofError::Changes(this.era))?;
         Arc::make_mut(this).hand_over(&handover.changes, keys);
         Ok(())
@@ -137,14 +147,13 @@ impl Committee {
                 let old = std::mem::replace(&mut self.voting_keys[index], *new);
                 self.voting_key_sum.add_aggregate(&AggregatePublicKey::from_public_key(new));
                 self.voting_key_sum.sub_aggregate(&AggregatePublicKey::from_public_key(&old));
-            } else if let Change::Producer { shard, key } = *change {
-                self.genesis.producers[usize::from(shard)] = key;
-                self.producer_keys[usize::from(shard)] = signing.next().expect("it was decoded");
-            } else if let Some(rules) = change.new_rules() {
-                self.genesis.rules = rules.clone();
+            } else if let Some((shard, key)) = change.new_producer() {
+                put(&mut self.genesis.producers, shard, key);
+                put(&mut self.producer_keys, shard, signing.next().expect("it was decoded"));
             }
             self.note_address(change);
         }
+        self.genesis.rules = self.genesis.rules.after(changes);
         // Not every time, since it looks at each seat.
         if self.dalek_keys.len() > 2 * (self.signing_keys.len() + self.producer_keys.len()) {
             let present: HashSet<_> = self.signing_keys.iter().chain(&self.producer_keys).collect();

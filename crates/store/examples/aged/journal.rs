@@ -6,7 +6,8 @@ use anyhow::Context;
 use lattice_frozen::FrozenLedger;
 use lattice_ordering::Batch;
 use lattice_protocol::{
-    Checkpoint, Committee, Digest, ERA_VIEWS, Header, Rules, SNAPSHOT_HEIGHTS, merkle::Frontier,
+    Checkpoint, Committee, Digest, ERA_VIEWS, Header, Rules, SNAPSHOT_HEIGHTS, SnapshotParts,
+    merkle::Frontier,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -49,7 +50,8 @@ pub fn records(
     let height = SNAPSHOT_HEIGHTS * (era + 2);
     let fresh = FrozenLedger::genesis(genesis.genesis()).context("protocol 2 is frozen")?;
     let fresh = fresh.snapshot(height, verdicts);
-    let (checkpoint, state) = Checkpoint::read(&fresh).context("it has a checkpoint")?;
+    let SnapshotParts { checkpoint, encoded: state, .. } =
+        SnapshotParts::read(&fresh).context("it has a checkpoint")?;
     let (mut start, rest) = postcard::take_from_bytes::<LedgerStart>(state)?;
     (start.now_us, start.verdict_count) = (time_us, verdicts.size());
     let last_slot = ((verdicts.size() / SHARDS) as u32).checked_sub(1);

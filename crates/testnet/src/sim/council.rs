@@ -30,7 +30,7 @@ impl Council {
         let motions: Vec<_> = MotionEntry::all(ledger).collect();
         let slashed = (0..).zip(ledger.validators()).filter(|(_, each)| each.slashes > 0);
         let slashed = slashed.map(|(validator, _)| validator).collect();
-        let outlook = Outlook { motions: &motions, coming_rules: ledger.coming_rules(), slashed };
+        let outlook = Outlook { motions: &motions, coming_rules: &ledger.coming_rules(), slashed };
         let propose =
             |(validator, changes)| Petition::from(unsigned(ledger.proposal(validator, changes)));
         let approvals = self.steward.approvals(&motions).into_iter().take(APPROVALS_PER_HEIGHT);

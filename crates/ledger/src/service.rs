@@ -1,0 +1,163 @@
+//! What each operator has answered, and whether it works at all (N8, N9).
+//!
+//! A block closes as soon as the quick have voted, so silence in a sample says nothing against a
+//! validator: a slow machine and an idle one leave the same log. After a run of silences the ledger
+//! therefore asks for one reading of a block that has closed, and allows time for any machine.
+
+use crate::{Effects, Ledger, OpenBlock, PATIENCE_US, Vote, conduct};
+use lattice_protocol::{Block, BlockRef, Rules, ValidatorId, Work};
+use lattice_rules::RATIO_RANGE_PPM;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// So a late reading costs a validator at most an eighth of the runs that it was spared.
+const MISSES_BEFORE_ARREARS: u8 = 8;
+/// The first block is run only in spare time, which a busy lane may never have.
+const LAPSES_OF_THE_IDLE: u8 = 2;
+
+/// The counts are those of [`Work`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    since_us: u64,
+    readings: u64,
+    passes: u64,
+    reports: u64,
+    silent: u64,
+    late_readings: u64,
+    /// Since it last ran a block: the accepted ones that had it in their sample.
+    misses: u8,
+}
+
+/// An accepted block whose reading a validator owes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrears {
+    pub block: Block,
+    pub reference: BlockRef,
+    /// The log time of its verdict.
+    pub since_us: u64,
+    /// How many earlier ones the validator has left unread.
+    lapses: u8,
+}
+
+impl Service {
+    pub(crate) fn since(since_us: u64) -> Self {
+        Self { since_us, ..Self::default() }
+    }
+}
+
+impl Arrears {
+    /// Whether the validator counts as idle unless it reads this one.
+    pub fn is_urgent(&self) -> bool {
+        self.lapses >= LAPSES_OF_THE_IDLE - 1
+    }
+
+    /// Whether the slowest machine that may vote could have run it as far as a checker does, and been heard.
+    fn has_lapsed(&self, rules: &Rules, now_us: u64) -> bool {
+        let slowest = u64::from(*RATIO_RANGE_PPM.end()) / 1_000_000;
+        now_us >= self.since_us + slowest * rules.check_depth_us() + PATIENCE_US
+    }
+}
+
+impl Ledger {
+    pub fn work(&self, validator: ValidatorId) -> Work {
+        let (it, now_us) = (self.validator(validator), self.now_us);
+        let Service { since_us, readings, passes, reports, silent, late_readings, .. } = it.service;
+        Work {
+            since_us,
+            readings,
+            passes,
+            reports,
+            outvoted: it.conduct.outvoted,
+            refuted: it.conduct.refuted,
+            silent,
+            late_readings,
+            idle: self.arrears(validator).is_some_and(|owed| owed.lapses >= LAPSES_OF_THE_IDLE),
+            often_outvoted: it.conduct.is_often_outvoted(now_us),
+            often_refuted: it.conduct.is_often_refuted(now_us),
+        }
+    }
+
+    /// By validator.
+    pub fn all_work(&self) -> impl Iterator<Item = Work> {
+        (0..).take(self.seats.id_space()).map(|validator| self.work(validator))
+    }
+
+    /// N9
+    pub fn arrears(&self, validator: ValidatorId) -> Option<&Arrears> {
+        self.roster.arrears.get(&validator)
+    }
+
+    /// N7 to N9. A leaver's reports are not its successor's.
+    pub(crate) fn note_service(
+        &mut self,
+        closed: &OpenBlock,
+        is_accepted: bool,
+        effects: &mut Effects,
+    ) {
+        let (rules, block) = (&self.rules_of(closed).clone(), closed.reference);
+        for &validator in closed.order.validators.iter() {
+            if closed.has_answered(validator) && !self.legacy.has_left(validator, &block) {
+                self.note_answer(validator, closed);
+            }
+        }
+        for &validator in closed.sample(rules) {
+            let service = &mut self.roster.get_mut(validator).service;
+            if closed.logged_us > service.since_us {
+                service.silent += u64::from(!closed.has_answered(validator));
+                if is_accepted && !has_run(closed, validator) {
+                    self.note_miss(validator, closed);
+                }
+            }
+        }
+        for (validator, mark) in conduct::marks(rules, closed) {
+            if !self.legacy.has_left(validator, &block) {
+                self.roster.get_mut(validator).conduct.note(mark, self.now_us);
+                effects.outvoted.extend(mark.is_outvoted.then_some((block, validator)));
+            }
+        }
+    }
+
+    fn note_answer(&mut self, validator: ValidatorId, closed: &OpenBlock) {
+        let (service, vote) = (&mut self.roster.get_mut(validator).service, closed.vote(validator));
+        service.readings += u64::from(vote.is_reading());
+        service.passes += u64::from(vote.is_cast() && !vote.is_reading());
+        service.reports += u64::from(closed.dispute().is_some() && closed.has_reported(validator));
+        if has_run(closed, validator) {
+            self.clear_arrears(validator);
+        }
+    }
+
+    /// Each block that is asked for has only just closed, so its data is still at hand.
+    fn note_miss(&mut self, validator: ValidatorId, accepted: &OpenBlock) {
+        let misses = &mut self.roster.get_mut(validator).service.misses;
+        *misses = misses.saturating_add(1);
+        let is_due = *misses >= MISSES_BEFORE_ARREARS;
+        let lapses = match self.arrears(validator) {
+            None if is_due => 0,
+            Some(owed) if owed.has_lapsed(&self.rules, self.now_us) => {
+                owed.lapses.saturating_add(1)
+            }
+            _ => return,
+        };
+        let OpenBlock { block, reference, .. } = *accepted;
+        let owed = Arrears { block, reference, since_us: self.now_us, lapses };
+        Arc::make_mut(&mut self.roster.arrears).insert(validator, owed);
+    }
+
+    pub(crate) fn note_late_reading(&mut self, validator: ValidatorId) {
+        self.roster.hear(validator, self.now_us);
+        self.roster.get_mut(validator).service.late_readings += 1;
+        self.clear_arrears(validator);
+    }
+
+    pub(crate) fn clear_arrears(&mut self, validator: ValidatorId) {
+        let misses = std::mem::take(&mut self.roster.get_mut(validator).service.misses);
+        if misses >= MISSES_BEFORE_ARREARS {
+            Arc::make_mut(&mut self.roster.arrears).remove(&validator);
+        }
+    }
+}
+
+fn has_run(closed: &OpenBlock, validator: ValidatorId) -> bool {
+    closed.has_reported(validator) || !matches!(closed.vote(validator), Vote::Silent | Vote::Unable)
+}

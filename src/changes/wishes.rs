@@ -1,0 +1,163 @@
+//! The changes that `lattice propose` is asked for.
+
+use super::network::subjects_of;
+use crate::key_files::{PublicFile, parse_reachable};
+use anyhow::{Context, anyhow, bail, ensure};
+use lattice_api::wire::rule_values;
+use lattice_protocol::{Change, Rules, StakeChange};
+use lattice_testnet::scenario::{RulesTable, check_rules};
+use std::collections::BTreeSet;
+
+#[derive(Clone, clap::Args)]
+#[group(required = true)]
+pub struct Wishes {
+    /// Give a seat to the new operator who made this public key file, with a fresh stake
+    #[arg(long, value_name = "VALIDATOR=FILE", value_parser = parse_seat)]
+    seat: Vec<Change>,
+    /// Give new keys to an operator who has lost the old, and leave its stake as it is
+    #[arg(long, value_name = "VALIDATOR=FILE", value_parser = parse_keys)]
+    keys: Vec<Change>,
+    /// Move a validator that cannot do so itself
+    #[arg(long, value_name = "VALIDATOR=HOST:PORT", value_parser = parse_address)]
+    address: Vec<Change>,
+    /// Replace a shard's producer key with that in this public key file
+    #[arg(long, value_name = "SHARD=FILE", value_parser = parse_producer)]
+    producer: Vec<Change>,
+    /// Add the shard with the next number, or a retired one, for the producer with this public key file
+    #[arg(long, value_name = "SHARD=FILE", value_parser = parse_added)]
+    add_shard: Vec<Change>,
+    /// Take no more blocks of this shard. Its verdicts stay
+    #[arg(long, value_name = "SHARD")]
+    retire_shard: Vec<u16>,
+    /// Add to a validator's stake or take from it, as in 3=+500 or 3=-500
+    #[arg(long, value_name = "VALIDATOR=AMOUNT", value_parser = parse_stake)]
+    stake: Vec<Change>,
+    /// Set backers, checkers, or a key of a scenario's [rules], such as depth=3s
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_rule)]
+    rule: Vec<(String, String)>,
+    /// Withdraw the motion that this validator has open
+    #[arg(long, conflicts_with_all = ["seat", "keys", "address", "producer", "rule"])]
+    #[arg(conflicts_with_all = ["add_shard", "retire_shard", "stake"])]
+    pub withdraw: bool,
+}
+
+/// Errors are flattened because clap prints only the outermost cause.
+fn parse_numbered(
+    text: &str,
+    change: impl FnOnce(u16, &str) -> anyhow::Result<Change>,
+) -> Result<Change, String> {
+    let (number, rest) = text.split_once('=').ok_or("it must start with a number and \"=\"")?;
+    let number =
+        number.parse().map_err(|_| format!("{number:?} is not a number from 0 to 65535"))?;
+    change(number, rest).map_err(|error| format!("{error:#}"))
+}
+
+fn parse_seat(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |validator, file| {
+        let PublicFile { address, identity, .. } = PublicFile::read(file.as_ref())?;
+        let address =
+            address.with_context(|| format!("{file} has no address: see `keygen --address`"))?;
+        Ok(Change::Seat { validator, identity, address })
+    })
+}
+
+fn parse_keys(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |validator, file| {
+        Ok(Change::Keys { validator, identity: PublicFile::read(file.as_ref())?.identity })
+    })
+}
+
+fn parse_address(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |validator, address| {
+        Ok(Change::Address { validator, address: parse_reachable(address)? })
+    })
+}
+
+fn parse_producer(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |shard, file| {
+        Ok(Change::Producer { shard, key: PublicFile::read(file.as_ref())?.identity.signing_key })
+    })
+}
+
+fn parse_added(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |shard, file| {
+        Ok(Change::AddShard { shard, key: PublicFile::read(file.as_ref())?.identity.signing_key })
+    })
+}
+
+/// Its revision is filled in once a node has been asked.
+fn parse_stake(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |validator, amount| {
+        ensure!(
+            amount.starts_with(['+', '-']),
+            "the amount needs a sign, since it is no new total"
+        );
+        let amount = amount.parse().with_context(|| format!("{amount:?} is not a whole amount"))?;
+        Ok(StakeChange { validator, revision: 0, amount }.into())
+    })
+}
+
+fn parse_rule(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("it must be like depth=3s")?;
+    with_rule(Rules::default(), name, value)?;
+    Ok((name.into(), value.into()))
+}
+
+fn with_rule(rules: Rules, name: &str, value: &str) -> anyhow::Result<Rules> {
+    const FIXED: [&str; 2] = ["validators", "shards"];
+    let names = rule_values(&rules).map(|(name, _)| name);
+    let names: Vec<_> = names.into_iter().filter(|name| !FIXED.contains(name)).collect();
+    let count = || value.parse().map_err(|_| anyhow!("{name} must be a whole number"));
+    Ok(match name {
+        "backers" => Rules { backers: count()?, ..rules },
+        "checkers" => Rules { checkers: count()?, ..rules },
+        "validators" => bail!("the number of validators never changes"),
+        "shards" => bail!("use --add-shard or --retire-shard"),
+        _ if !names.contains(&name) => {
+            bail!("there is no such rule; there are: {}", names.join(", "))
+        }
+        _ => {
+            // A shell has taken the quotes off a time.
+            let value = value.parse().unwrap_or_else(|_| toml::Value::from(value));
+            let table = toml::Table::from_iter([(name.to_owned(), value)]);
+            table
+                .try_into::<RulesTable>()
+                .map_err(|error| anyhow!("{}", error.message()))?
+                .amend(rules)
+        }
+    })
+}
+
+impl Wishes {
+    pub fn with_stakes(&self, stake: Vec<Change>) -> Self {
+        Self { stake, ..self.clone() }
+    }
+
+    /// Seats come first, so that a change of such a seat's stake is its new operator's.
+    pub fn changes(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
+        let retired = self.retire_shard.iter().map(|&shard| Change::RetireShard { shard });
+        let mut shards = Vec::from_iter(self.add_shard.iter().cloned().chain(retired));
+        shards.sort_by_key(Change::shard);
+        let Self { seat, keys, address, producer, stake, .. } = self;
+        let mut changes = [&seat[..], keys, address, producer, &shards, stake].concat();
+        let mut subjects = BTreeSet::new();
+        for subject in changes
+            .iter()
+            .flat_map(subjects_of)
+            .chain(self.rule.iter().map(|(name, _)| name.clone()))
+        {
+            ensure!(subjects.insert(subject.clone()), "{subject} is changed twice");
+        }
+        if !self.rule.is_empty() {
+            let amend = |rules, (name, value): &(String, String)| with_rule(rules, name, value);
+            let rules = self.rule.iter().try_fold(coming.clone(), amend)?;
+            check_rules(&rules).map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
+            ensure!(
+                rules != *coming,
+                "the rules are so already, or will be by a motion that has passed"
+            );
+            changes.push(Change::Rules(rules));
+        }
+        Ok(changes)
+    }
+}
