@@ -34,7 +34,7 @@ pub fn arrivals(motion: &Petition) -> Vec<Petition> {
         .collect()
 }
 
-fn motion(net: &Net, validator: ValidatorId, changes: &[Change]) -> Petition {
+pub fn motion(net: &Net, validator: ValidatorId, changes: &[Change]) -> Petition {
     signed(net.ledger.proposal(validator, changes.to_vec())).into()
 }
 
@@ -54,14 +54,14 @@ fn approved(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Petition {
 }
 
 /// Logs it, and says what it was worth.
-fn propose(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Result<Petition, Denial> {
+pub fn propose(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Result<Petition, Denial> {
     let motion = motion(net, by, changes);
     let standing = net.ledger.wants_petition(&motion);
     net.ledger.govern(1, std::slice::from_ref(&motion));
     standing.map(|_| motion)
 }
 
-fn pass_motion(net: &mut Net, changes: &[Change]) {
+pub fn pass_motion(net: &mut Net, changes: &[Change]) {
     let motion = propose(net, 0, changes).unwrap();
     net.ledger.govern(1, &approvals(&motion, 1..net.ledger.rules().quorum() as u16));
     net.ledger.govern(1, &arrivals(&motion));

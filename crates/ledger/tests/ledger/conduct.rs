@@ -116,3 +116,30 @@ fn those_whom_a_producer_gave_its_data_are_not_outvoted_by_the_rest() {
     let effects = net.log(&Vec::from_iter((0..VALIDATORS).map(vote)));
     assert_eq!((effects.verdicts[0].reason, effects.outvoted), (Some(Reason::Unavailable), vec![]));
 }
+
+/// Such liars help each block to its margin, so it closes before the others have one of their own.
+#[test]
+fn a_third_that_understates_every_block_is_flagged_though_only_the_samples_vote() {
+    let mut net = Net::new(VALIDATORS, 3, 30);
+    for _ in 0..200 {
+        net.run_block(|by| Some(valid(if is_liar(by) { 82 } else { 550 })));
+        assert!(flagged(&net).into_iter().all(is_liar));
+    }
+    assert!(liars().into_iter().all(|id| net.ledger.work(id).flags().eq(["often-refuted"])));
+}
+
+#[test]
+fn a_machine_that_is_slower_than_its_probe_is_told_from_one_that_finds_other_results() {
+    for (length_ms, flags_of_the_slow) in [(250, &[][..]), (550, &["often-outvoted"])] {
+        let mut net = Net::new(VALIDATORS, 3, 30);
+        for _ in 0..100 {
+            net.run_block(|by| match by {
+                0 => Some(valid(5 * length_ms)),
+                1 => Some(reading(Finding::Invalid, length_ms)),
+                _ => Some(valid(length_ms)),
+            });
+        }
+        let flags = [0, 1].map(|id| Vec::from_iter(net.ledger.work(id).flags()));
+        assert_eq!(flags, [flags_of_the_slow, &["often-refuted"]]);
+    }
+}

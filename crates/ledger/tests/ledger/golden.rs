@@ -158,7 +158,16 @@ fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
         motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS, 4, 20)))]).collect());
     let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
     let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
-    [vec![passing.clone(), own, open], approvals(&passing, 0..600), arrivals(&passing)].concat()
+    let resizing = motion(
+        4,
+        vec![
+            crate::shards::add(40),
+            Change::RetireShard { shard: 2 },
+            crate::stakes::stake(5, 0, -7),
+        ],
+    );
+    let consents = [approvals(&passing, 0..600), approvals(&resizing, 0..600)].concat();
+    [vec![passing.clone(), own, open, resizing], consents, arrivals(&passing)].concat()
 }
 
 /// The digests are of a network with this factor, whatever the default is.

@@ -15,4 +15,7 @@ mod margins;
 mod new_keys;
 mod orders;
 mod roster;
+mod service;
+mod shards;
+mod stakes;
 mod upgrade;

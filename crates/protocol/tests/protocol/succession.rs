@@ -267,7 +267,17 @@ fn a_motion_is_refused_for_any_change_that_could_harm_the_network() {
         (vec![moved("a\n:1")], ChangeError::Address(2)),
         (vec![Change::Producer { shard: 0, key: HexBytes([0; 32]) }], ChangeError::ProducerKey(0)),
         (vec![Change::Producer { shard: 2, key: HexBytes([0; 32]) }], ChangeError::UnknownShard(2)),
-        (vec![Change::Rules(Rules { shards: 3, ..new_rules() })], ChangeError::FixedRule),
+        (vec![Change::Rules(Rules { validators: 5, ..new_rules() })], ChangeError::FixedRule),
+        (vec![Change::AddShard { shard: 2, key: HexBytes([0; 32]) }], ChangeError::ProducerKey(2)),
+        (vec![StakeChange { validator: 1, revision: 0, amount: 0 }.into()], ChangeError::Amount(1)),
+        (
+            vec![StakeChange { validator: 1, revision: 0, amount: i64::MIN }.into()],
+            ChangeError::Amount(1),
+        ),
+        (
+            vec![StakeChange { validator: 4, revision: 0, amount: 1 }.into()],
+            ChangeError::UnknownValidator(4),
+        ),
     ] {
         assert_eq!(check(changes), Err(error.into()));
     }
