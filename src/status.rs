@@ -91,9 +91,14 @@ fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + u
             "this validator's speed keeps changing or is implausible: is its CPU throttled?",
         ),
         (
-            own.often_refuted,
-            "this validator's votes keep being refuted: check its executor, and its CPU for throttling",
+            own.work.idle,
+            "this validator is flagged as idle: check its executor, and that it gets blocks' data",
         ),
+        (
+            own.work.often_outvoted,
+            "this validator keeps finding good blocks far too long: check its CPU for throttling",
+        ),
+        (own.work.often_refuted, "this validator's votes keep being refuted: check its executor"),
     ];
     conditions.into_iter().filter_map(|(holds, text)| holds.then_some(text))
 }
@@ -157,17 +162,11 @@ impl fmt::Display for Overview {
             f,
             "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"
         )?;
-        if let Some(ValidatorEntry {
-            stake, ratio_ppm, votes, outvoted_votes, refuted_votes, ..
-        }) = self.standing
-        {
+        if let Some(ValidatorEntry { stake, ratio_ppm, work, .. }) = self.standing {
             let ratio = ratio_ppm.map(|ppm| format!("{:.3}", f64::from(ppm) / 1e6));
             writeln!(f, "stake      {stake}")?;
             writeln!(f, "ratio      {}", ratio.as_deref().unwrap_or("not measured yet"))?;
-            writeln!(
-                f,
-                "votes      {votes} cast, {outvoted_votes} outvoted, {refuted_votes} refuted"
-            )?;
+            writeln!(f, "work       {work}")?;
         }
         let lanes =
             if lane.lanes > 1 { format!(", on {} lanes", lane.lanes) } else { String::new() };
