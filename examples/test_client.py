@@ -70,6 +70,23 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], verdict | edit)
 
+    def test_unequal_stakes_are_part_of_the_network_id(self) -> None:
+        staked = VECTORS["unequal_stakes"]
+        genesis = VECTORS["genesis"] | {"stakes": staked["stakes"]}
+        self.assertEqual(client.network_id(genesis).hex(), staked["network"])
+
+    def test_only_the_true_stakes_and_work_verify(self) -> None:
+        genesis, stakes = VECTORS["genesis"], VECTORS["stakes_of_era_2"]
+        client.verify_stakes(genesis, stakes)
+        with self.assertRaises(client.ProofError):
+            client.verify_stakes(genesis, stakes | {"stakes": [9, *stakes["stakes"][1:]]})
+        proof = VECTORS["work_after_a_change_of_shards"]
+        client.verify_work(genesis, proof)
+        first, *others = proof["work"]
+        for field, value in first.items():
+            with self.assertRaises(client.ProofError):
+                client.verify_work(genesis, proof | {"work": [first | {field: value + 1}, *others]})
+
     def test_a_later_era_needs_every_handover_as_it_was(self) -> None:
         verdict = VECTORS["verdict_of_era_2"]
         client.verify(VECTORS["genesis"], verdict)

@@ -10,7 +10,9 @@ use lattice_api::{
     wire::{ErrorCode, Outcome, ProvedVerdict},
 };
 use lattice_execution::Executor;
-use lattice_protocol::{Block, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession};
+use lattice_protocol::{
+    Block, Change, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession,
+};
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};

@@ -134,11 +134,14 @@ fn span(rules: &Rules, open: &OpenBlock, voter: ValidatorId) -> Option<Span> {
 }
 
 /// Like R2's, with a margin in place of a quorum: liars can be most of those who have voted.
+/// Among few, where silences leave no room for a margin, most of those will do if they are more than can lie.
 fn agreed_bounds(rules: &Rules, open: &OpenBlock) -> Bounds {
     let spans = Vec::from_iter((0..rules.validators).map(|id| span(rules, open, id)));
-    let margin = REFUTING_MARGIN.min(rules.faulty() as u16 + 1);
+    let least = rules.faulty().max(spans.iter().flatten().count() / 2) + 1;
     let is_agreed = |says: &dyn Fn(Span) -> bool| {
-        open.order.with_margin(margin, |id| spans[usize::from(id)].is_some_and(says)).is_some()
+        let agrees = |id| spans[usize::from(id)].is_some_and(says);
+        open.order.with_margin(REFUTING_MARGIN, agrees).is_some()
+            || spans.iter().flatten().filter(|&&span| says(span)).count() >= least
     };
     let mut ends_us = Vec::from_iter(spans.iter().flatten().map(|span| span.lower_us));
     ends_us.sort_unstable();

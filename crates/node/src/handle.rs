@@ -199,7 +199,7 @@ impl Handle {
     /// Without its handovers. `None` until a snapshot of this protocol is final.
     pub fn stake_proof(&self) -> Option<StakeProof> {
         let settled = self.settled();
-        let (finality, Stakes { checkpoint, stakes }) =
+        let (finality, Stakes { checkpoint, stakes, .. }) =
             (settled.finality.clone()?, settled.stakes.as_deref()?);
         Some(StakeProof {
             height: checkpoint.height,

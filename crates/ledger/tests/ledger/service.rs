@@ -4,7 +4,7 @@ use crate::{
     changes::{pass_motion, seat},
     harness::*,
 };
-use lattice_ledger::{Class, Standing};
+use lattice_ledger::Standing;
 use lattice_protocol::*;
 
 const SLOW: ValidatorId = 0;

@@ -62,7 +62,7 @@ fn pending(ledger: &Ledger) -> Markup {
                     strong { (stage.describe(ledger.rules().quorum(), ledger.now_us())) }
                     br; code.muted { (id) }
                 }
-                (list(&motion.changes, entry.rules_before(&motions, ledger.rules())))
+                (list(&motion.changes, &entry.rules_before(&motions, ledger.rules())))
             }
         }
         @if motions.len() > ROWS {

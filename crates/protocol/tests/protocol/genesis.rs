@@ -124,6 +124,19 @@ fn rules_that_break_a_promise_are_refused_in_a_new_genesis_and_a_motion_but_old_
 }
 
 #[test]
+fn stakes_are_listed_for_all_or_none_and_not_under_a_protocol_that_ignores_them() {
+    let check = |version, stakes: &[u64]| {
+        Committee::new(Genesis { version, stakes: stakes.into(), ..genesis(4) }).err()
+    };
+    assert_eq!(check(5, &[1, 2, 3, 4]), None);
+    for (version, stakes) in
+        [(4, &[1, 2, 3, 4][..]), (5, &[1, 2, 3]), (5, &[0; 4]), (5, &[u64::MAX; 4])]
+    {
+        assert_eq!(check(version, stakes), Some(GenesisError::Stakes));
+    }
+}
+
+#[test]
 fn later_limits_refuse_new_rules_and_leave_a_released_genesis_valid() {
     type Edit = fn(&mut Rules, u64);
     let low_overrun: Edit = |rules, us| (rules.floor_us, rules.overrun_us) = (1_000_000, us);

@@ -1,7 +1,8 @@
 use super::*;
 use lattice_protocol::{
-    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Extension, Handover, IdentityError,
-    Motion, Petition, PetitionError, ProofError, SignatureError, StakeProof, Succession,
+    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Entry, Extension, Handover,
+    IdentityError, Motion, Petition, PetitionError, ProofError, SignatureError, StakeChange,
+    StakeProof, Succession, Work, WorkError, WorkProof,
 };
 
 fn newcomer(nth: u16) -> Secret {
@@ -76,6 +77,71 @@ fn a_later_protocols_proof_holds_and_covers_what_this_build_cannot_read() {
         proof.handovers[0].changes[0] = Change::Extension(other.extension);
         assert_eq!(proof.verify(&genesis, &verdict), Err(ProofError::Changes(0)));
     }
+}
+
+/// After a handover that adds a shard, retires one, and changes a stake and the rules.
+pub fn work_proof() -> WorkProof {
+    let changes = vec![
+        Change::AddShard { shard: 2, key: newcomer(9).signing_key() },
+        Change::RetireShard { shard: 0 },
+        StakeChange { validator: 1, revision: 0, amount: -5 }.into(),
+        Change::Rules(new_rules()),
+    ];
+    let [since_us, readings, passes, reports, outvoted, refuted, silent, late_readings] =
+        [1, 20, 3, 4, 5, 6, 17, 2];
+    let counts = Work {
+        since_us,
+        readings,
+        passes,
+        reports,
+        outvoted,
+        refuted,
+        silent,
+        late_readings,
+        ..Work::default()
+    };
+    let work = vec![
+        counts,
+        Work { idle: true, ..counts },
+        Work { often_outvoted: true, ..counts },
+        Work { often_refuted: true, ..counts },
+    ];
+    let handovers = vec![end_of(0, changes)];
+    let (height, stakes, changes, ledger) =
+        (128, HexBytes([6; 32]), Digest::default(), HexBytes([7; 32]));
+    let state = Checkpoint::state_of(&Work::digest_of(work.clone()), &ledger);
+    let snapshot = Checkpoint { height, stakes, changes, state }.digest();
+    let header =
+        Header { version: 5, height: 130, view: ERA_VIEWS + 70, snapshot, ..Header::default() };
+    let certificate = certify(&header, header.view, &quorum_in(0));
+    let finality = Finality { header, parent_view: 11, certificate };
+    WorkProof { height, work, stakes, changes, ledger, finality, handovers }
+}
+
+#[test]
+fn the_genesis_alone_proves_each_count_and_flag_of_work() {
+    let proof = work_proof();
+    assert_eq!(succession(&[]).verify_work(&proof), Ok(()));
+    let true_work = serde_json::json!(proof.work[0]);
+    for (field, value) in true_work.as_object().unwrap() {
+        let (mut proof, mut work) = (proof.clone(), true_work.clone());
+        work[field] = value.as_u64().map_or(true.into(), |count| (count + 1).into());
+        proof.work[0] = serde_json::from_value(work).unwrap();
+        assert_eq!(succession(&[]).verify_work(&proof), Err(WorkError::Counts), "{field}");
+    }
+}
+
+#[test]
+fn a_client_follows_shards_that_come_and_go_and_refuses_a_gap_in_their_numbers() {
+    let followed = succession(&work_proof().handovers);
+    let (committee, network) = (followed.current(), followed.first().id());
+    let first = newcomer(9).sign(network, Block { shard: 2, ..block(network).message });
+    assert!(committee.verify_entries(&[Entry::Block(first)]));
+    assert_eq!(*committee.rules(), Rules { shards: 3, ..new_rules() });
+    assert_eq!([0, 1, 2].map(|shard| followed.is_retired(shard)), [true, false, false]);
+
+    let gap = end_of(0, vec![Change::AddShard { shard: 3, key: newcomer(9).signing_key() }]);
+    assert_eq!(succession(&[]).extend(&[gap]), Err(ProofError::Changes(0)));
 }
 
 fn succession(handovers: &[Handover]) -> Succession {

@@ -2,11 +2,11 @@
 
 use crate::{
     SEED, block, committee, dispute, forgeries, prove, report, secret,
-    succession::{of_a_later_protocol, proof_in, stake_proof},
+    succession::{of_a_later_protocol, proof_in, stake_proof, work_proof},
 };
 use lattice_protocol::{
-    Approval, Change, Custody, Digest, Finding, Hello, Motion, Pass, PassCause, Proposal, Secret,
-    Signed, Statement, VoteKind,
+    Approval, Change, Custody, Digest, Finding, Genesis, Hello, MAX_AMOUNT, Motion, Pass,
+    PassCause, Proposal, Secret, Signed, Statement, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{fs, path::Path};
@@ -48,6 +48,7 @@ fn vectors() -> Value {
     let changes = vec![Change::Keys { validator: 2, identity: new.identity() }];
     let rotation = Proposal::new(Motion { changes, ..motion }, None, committee.rules());
     let rotation = rotation.with_key_proof(network, |_| Some(new));
+    let staked = Genesis { stakes: vec![1, 20, 300, MAX_AMOUNT], ..committee.genesis().clone() };
     json!({
         "proposal": statement(network, secret(2).sign(network, proposal)),
         "rotation": statement(network, secret(2).sign(network, rotation)),
@@ -60,6 +61,8 @@ fn vectors() -> Value {
         "verdict_of_era_2": later,
         "verdict_of_a_later_protocol": newest,
         "stakes_of_era_2": stake_proof(),
+        "work_after_a_change_of_shards": work_proof(),
+        "unequal_stakes": { "stakes": staked.stakes, "network": staked.id() },
         "continued": crate::histories::vectors(),
         "seed": SEED,
         "validator_0_secret": secret(0).seed(),
