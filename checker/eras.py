@@ -1,6 +1,8 @@
 """Changes and handovers as docs/formats.md lays them out, and the keys and rules of each era."""
 
 import struct
+from collections import Counter
+from collections.abc import Iterator
 from copy import deepcopy
 from dataclasses import dataclass
 from math import inf
@@ -10,6 +12,8 @@ from checker.formats import Json
 
 ERA_VIEWS = 10_000_000_000
 KINDS = ("keys", "address", "seat")
+FULL_STAKE = 1_000_000_000
+STAKE_CHANGE = struct.Struct(">5sHIq")
 Operator = tuple[int, int]
 """A seat, and how many operators had left it before."""
 
@@ -26,6 +30,10 @@ def change_bytes(change: Json) -> bytes:
         return struct.pack(">BH", 4, 0) + formats.rules_bytes(body)
     if kind == "producer":
         return struct.pack(">BH", 3, body["shard"]) + formats.raw(body["key"])
+    if kind == "add-shard":
+        return struct.pack(">BH", 6, body["shard"]) + formats.raw(body["key"])
+    if kind == "retire-shard":
+        return struct.pack(">BH", 7, body["shard"])
     parts = [struct.pack(">BH", KINDS.index(kind), body["validator"])]
     if kind in ("keys", "seat"):
         identity = body["identity"]
@@ -61,9 +69,41 @@ def applied(committee: Json, handover: Json) -> Json:
         after["validators"][validator]["identity"] = identity
     for change in handover["changes"]:
         after["rules"] = change.get("rules", after["rules"])
-        if producer := change.get("producer"):
-            after["producers"][producer["shard"]] = producer["key"]
+        if producer := change.get("producer", change.get("add-shard")):
+            after["producers"][producer["shard"] : producer["shard"] + 1] = [producer["key"]]
+    after["rules"] = after["rules"] | {"shards": len(after["producers"])}
     return after
+
+
+def stake_change(change: Json) -> tuple[int, int] | None:
+    """Its seat and its amount."""
+    extension = bytes.fromhex(change.get("extension", ""))
+    if len(extension) != STAKE_CHANGE.size:
+        return None
+    tag, seat, _, amount = STAKE_CHANGE.unpack(extension)
+    return (seat, amount) if tag == b"stake" else None
+
+
+@dataclass
+class Payment:
+    """A change of stake, with the height and the log time of its handover."""
+
+    height: int
+    time_us: int
+    operator: Operator
+    amount: int
+
+
+def payments(handovers: list[Json]) -> Iterator[Payment]:
+    leavers = Counter[int]()
+    for handover in handovers:
+        height, time_us = handover["header"]["height"], handover["header"]["time_us"]
+        for change in handover["changes"]:
+            if "seat" in change:
+                leavers[change["seat"]["validator"]] += 1
+            elif found := stake_change(change):
+                seat, amount = found
+                yield Payment(height, time_us, (seat, leavers[seat]), amount)
 
 
 @dataclass
@@ -83,6 +123,7 @@ class Eras:
 
     def __init__(self, genesis: Json, handovers: list[Json]) -> None:
         self.handovers = handovers
+        self.payments = list(payments(handovers))
         self.committees = [genesis]
         """By era, in the form of a genesis."""
         self.tenures = [[Tenure(0, 0, -inf)] for _ in genesis["validators"]]
@@ -93,6 +134,19 @@ class Eras:
                 last.until_us = handover["header"]["time_us"]
                 operator = last.operator + (kind == "seat")
                 self.tenures[validator].append(Tenure(era, operator, last.until_us))
+
+    def first_stake(self, operator: Operator) -> int:
+        seat, leavers = operator
+        listed = self.committees[0].get("stakes")
+        return int(listed[seat]) if listed and not leavers else FULL_STAKE
+
+    def was_open(self, shard: int, time_us: int) -> bool:
+        is_open = shard < len(self.committees[0]["producers"])
+        earlier = (h for h in self.handovers if h["header"]["time_us"] < time_us)
+        for kind, body in (item for h in earlier for it in h["changes"] for item in it.items()):
+            if kind in ("add-shard", "retire-shard") and body["shard"] == shard:
+                is_open = kind == "add-shard"
+        return is_open
 
     def rules_of(self, verdict: Json) -> Json:
         era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)

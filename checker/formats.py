@@ -95,7 +95,7 @@ def rules_bytes(rules: Json) -> bytes:
 
 def network_id(genesis: Json) -> bytes:
     pinned = genesis.get("reference_probe_ns")
-    return sha256(
+    unstaked = sha256(
         (b"lattice-pinned-genesis" if pinned else b"lattice-genesis")
         + struct.pack(">HB", genesis["version"], genesis["testnet"])
         + rules_bytes(genesis["rules"])
@@ -104,6 +104,8 @@ def network_id(genesis: Json) -> bytes:
         + b"".join(map(raw, genesis["producers"]))
         + genesis["name"].encode()
     )
+    stakes = b"".join(struct.pack(">Q", stake) for stake in genesis.get("stakes", []))
+    return sha256(b"lattice-staked-genesis" + unstaked + stakes) if stakes else unstaked
 
 
 def block_bytes(block: Json) -> bytes:

@@ -1,10 +1,9 @@
 """Verdicts against the scenario's truth: who may be slashed, and what that takes."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from fractions import Fraction
 from itertools import takewhile
-from math import prod
 from statistics import median
 
 from checker import formats
@@ -13,9 +12,7 @@ from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import span
 from checker.eras import Operator
-from checker.formats import Place
-
-FULL_STAKE = 1_000_000_000
+from checker.formats import Json, Place
 
 
 def check(history: History, findings: Findings) -> None:
@@ -30,6 +27,10 @@ def check(history: History, findings: Findings) -> None:
                     f"validator {report['validator']} is slashed on {formats.place(verdict)}, a "
                     f"{block['truth']} block: {report['finding']}, {report['estimate_us']} us",
                 )
+    for seen in history.first_seen.values():
+        is_open = history.eras.was_open(seen.verdict["shard"], seen.verdict["logged_us"])
+        flaw = f"{formats.place(seen.verdict)} was logged while its shard was not open"
+        findings.expect("open-shard", is_open, flaw)
     _check_losses(history, findings)
     _check_stakes(history, findings)
 
@@ -37,19 +38,24 @@ def check(history: History, findings: Findings) -> None:
 def _check_losses(history: History, findings: Findings) -> None:
     """What verdicts say that each slash took, as far as the record has every verdict."""
     by_sequence = {seen.verdict["sequence"]: seen.verdict for seen in history.first_seen.values()}
-    stakes = defaultdict[Operator, int](lambda: FULL_STAKE)
+    stakes, payments = dict[Operator, int](), deque(history.eras.payments)
     percents = dict(_penalties(history))
     for sequence in takewhile(lambda s: s in by_sequence, range(len(by_sequence))):
         verdict = by_sequence[sequence]
         block = formats.place(verdict)
         if verdict["slashed"] and block not in history.verdicts:
             return
+        while payments and payments[0].time_us < verdict["closed_us"]:
+            paid = payments.popleft()
+            before = stakes.get(paid.operator, history.eras.first_stake(paid.operator))
+            stakes[paid.operator] = max(0, before + paid.amount)
         penalties = history.verdicts.get(block, {}).get("penalties") or []
         stated = {penalty["validator"]: penalty["lost"] for penalty in penalties}
         for validator in verdict["slashed"]:
             if (block, validator) not in percents:
                 continue
             operator = history.operator(verdict, validator)
+            stakes.setdefault(operator, history.eras.first_stake(operator))
             due = Fraction(stakes[operator] * percents[block, validator], 100)
             lost = stated.get(validator, int(due))
             if validator in stated:
@@ -70,18 +76,24 @@ def _check_stakes(history: History, findings: Findings) -> None:
         count = counts.get(exchange.answer["height"])
         if count is None or not all(sequence in by_sequence for sequence in range(count)):
             continue
-        slashers: defaultdict[Operator, list[Place]] = defaultdict(list)
+        slashers: defaultdict[Operator, list[Json]] = defaultdict(list)
         for sequence in range(count):
             for validator in by_sequence[sequence]["slashed"]:
                 operator = history.operator(by_sequence[sequence], validator)
-                slashers[operator].append(formats.place(by_sequence[sequence]))
+                slashers[operator].append(by_sequence[sequence])
         for entry in exchange.answer["validators"]:
             seat = entry["validator"]
             operator = seat, history.eras.operator_after(exchange.answer["height"], seat)
-            lost = [penalties.get((block, seat)) for block in slashers[operator]]
+            lost = [penalties.get((formats.place(it), seat)) for it in slashers[operator]]
+            slashes = zip(slashers[operator], lost, strict=True)
+            steps = [(verdict["closed_us"], percent or 0, 0) for verdict, percent in slashes]
+            for paid in history.eras.payments:
+                if paid.operator == operator and paid.height <= exchange.answer["height"]:
+                    steps.append((paid.time_us, 0, paid.amount))
+            left = _left_of(history.eras.first_stake(operator), steps)
             findings.expect(
                 "stakes",
-                entry["slashes"] == len(lost) and _is_what_is_left(entry["stake"], lost),
+                entry["slashes"] == len(lost) and _is_what_is_left(entry["stake"], left, lost),
                 f"{exchange}: {entry} after verdicts that took {lost} percent",
             )
 
@@ -96,8 +108,15 @@ def _penalties(history: History) -> Iterator[tuple[tuple[Place, int], int]]:
             yield (formats.place(verdict), validator), rules[f"{side}_penalty_percent"]
 
 
-def _is_what_is_left(stake: int, percents: list[int | None]) -> bool:
+def _left_of(first: int, steps: list[tuple[int, int, int]]) -> Fraction:
+    """Each step has its log time, the percentage that it takes, and the amount that it adds."""
+    left = Fraction(first)
+    for _, percent, amount in sorted(steps, key=lambda step: step[0]):
+        left = max(Fraction(0), left * Fraction(100 - percent, 100) + amount)
+    return left
+
+
+def _is_what_is_left(stake: int, left: Fraction, percents: list[int | None]) -> bool:
     """Each slash may round by one. `None` is a slash whose reports the record lacks."""
-    left = FULL_STAKE * prod(Fraction(100 - (percent or 0), 100) for percent in percents)
     rounding = len(percents)
     return stake <= left + rounding and (None in percents or stake >= left - rounding)
