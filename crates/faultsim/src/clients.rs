@@ -2,11 +2,11 @@
 
 use crate::{
     Millis,
-    keys::Keys,
+    keys::{Keys, SHARDS},
     load::{Kind, LAST_SHARD},
 };
 use anyhow::{Result, ensure};
-use lattice_ledger::Standing;
+use lattice_ledger::{Refusal, Standing};
 use lattice_protocol::{Block, BlockRef, Entry, Signed};
 use lattice_testnet::{
     plan::{Plan as Script, PlannedBlock},
@@ -33,7 +33,9 @@ struct Unlogged {
 
 impl Unlogged {
     fn new(keys: &Keys, block: Block, now: Millis) -> Self {
-        let block = keys.producers[usize::from(block.shard)].sign(keys.network(), block);
+        let first = keys.producers.get(usize::from(block.shard)).cloned();
+        let block =
+            first.unwrap_or_else(|| keys.next_producer(block.shard)).sign(keys.network(), block);
         Self { block, made_at: now, send_at: now }
     }
 }
@@ -65,8 +67,9 @@ impl Clients {
         self.unmade.is_empty()
     }
 
-    /// What to submit now.
-    pub fn due(&mut self, keys: &Keys, now: Millis) -> Vec<Entry> {
+    /// What to submit now. The network has so many `shards`, and a later one's producer has yet to begin.
+    pub fn due(&mut self, keys: &Keys, shards: u16, now: Millis) -> Vec<Entry> {
+        self.unmade.retain(|(at, planned, _)| *at > now || planned.shard < shards);
         for (_, planned, kind) in self.unmade.extract_if(.., |(at, ..)| *at <= now) {
             let is_stuck = |it: &Unlogged| {
                 it.block.message.shard == planned.shard && now >= it.made_at + LONGEST_BACKLOG
@@ -98,8 +101,15 @@ impl Clients {
     pub fn hear(&mut self, entry: Entry, standing: Standing) -> Result<()> {
         let Entry::Block(block) = entry else { return Ok(()) };
         let is_logged = matches!(standing, Standing::Admissible | Standing::Repeat);
-        let is_busy = matches!(standing, Standing::Refused(refusal) if refusal.is_temporary());
-        ensure!(is_logged || is_busy, "receipt: a proper block was told {standing:?}");
+        let is_new = block.message.shard >= SHARDS && standing == Refusal::UnknownShard.into();
+        let is_busy = is_new || matches!(standing, Standing::Refused(it) if it.is_temporary());
+        // It is owed no verdict, and the checks then allow it none.
+        let is_retired = standing == Refusal::RetiredShard.into();
+        self.made.retain(|made| !is_retired || made.block != block.message.reference());
+        ensure!(
+            is_logged || is_busy || is_retired,
+            "receipt: a proper block was told {standing:?}"
+        );
         self.unlogged.retain(|unlogged| is_busy || unlogged.block != block);
         Ok(())
     }

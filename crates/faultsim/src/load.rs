@@ -70,8 +70,9 @@ impl Load {
         let (seed, duration) = (plan.seed, last_fault + STRIKING + plan.traffic.lasts);
         let text = format!(
             "seed = {seed}\nduration = '{duration}ms'\ngroups.liars.count = 0\n\
-             network = {{ shards = {SHARDS}, pin_reference = true }}\n{}",
-            plan.traffic.scenario
+             network = {{ shards = {SHARDS}, pin_reference = true }}\n{}{}",
+            plan.traffic.scenario,
+            plan.shard_events()
         );
         let mut scenario = Scenario::parse(&text).expect("plans hold proper scenarios");
         (scenario.rules, scenario.traffic.idle_shards) = (keys.committee.rules().clone(), 1);

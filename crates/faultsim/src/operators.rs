@@ -1,8 +1,13 @@
 //! Operators, who put each of the plan's reforms to node after node until one shows that it has passed.
 
-use crate::{Millis, address::Site, keys::Keys, plan::Reform};
+use crate::{
+    Millis,
+    address::Site,
+    keys::{Keys, SHARDS},
+    plan::Reform,
+};
 use lattice_node::Handle;
-use lattice_protocol::{Approval, Change, Petition, Rules, ValidatorId};
+use lattice_protocol::{Approval, Change, Petition, Rules, StakeChange, ValidatorId};
 
 const RETRY_AFTER: Millis = 1500;
 
@@ -32,6 +37,11 @@ fn change_for(keys: &Keys, reform: Reform) -> Change {
         Reform::Producer(shard) => {
             Change::Producer { shard, key: keys.next_producer(shard).signing_key() }
         }
+        Reform::AddShard => {
+            Change::AddShard { shard: SHARDS, key: keys.next_producer(SHARDS).signing_key() }
+        }
+        Reform::RetireShard(shard) => Change::RetireShard { shard },
+        Reform::Stake(validator, amount) => StakeChange { validator, revision: 0, amount }.into(),
         Reform::Rules => {
             let old = keys.committee.rules();
             let checkers = old.checkers + 1;
@@ -83,7 +93,9 @@ impl Operators {
                 let find = |new: &_| spares.into_iter().find(|it| it.signing_key() == *new);
                 let proposal =
                     ledger.proposal(validator, changes).with_key_proof(keys.network(), find);
-                petitions.push(key(validator).sign(keys.network(), proposal).into());
+                if proposal.replaces.is_none() {
+                    petitions.push(key(validator).sign(keys.network(), proposal).into());
+                }
                 continue;
             };
             let silent = (0..keys.validators()).filter(|&seat| !open.approvals.contains(seat));

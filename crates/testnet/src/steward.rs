@@ -1,10 +1,14 @@
-//! Plays the operators for `replace-slashed`, `rotate-keys` and `change-rules`: which motions they
+//! Plays the operators for the events that change a network: which motions they
 //! make and approve, given a ledger. Processes and the simulator share this code.
 
-use crate::{plan::Plan, scenario::Kind};
+use crate::{
+    plan::{Plan, PlannedBlock},
+    scenario::Kind,
+};
 use lattice_api::wire::{MotionEntry, Stage};
 use lattice_protocol::{
-    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Secret, ValidatorId,
+    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Secret, StakeChange,
+    ValidatorId,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -21,11 +25,25 @@ struct Seat {
     address: String,
     generation: u64,
     rotations: usize,
+    stake_changes: usize,
+    stake_revision: u32,
+}
+
+impl Plan {
+    /// The amounts that have been asked for by this time, oldest first.
+    pub(crate) fn stake_changes(&self, validator: ValidatorId, time: Duration) -> Vec<i64> {
+        let mut due = Vec::from_iter(self.events_of(validator).filter(|event| event.at <= time));
+        due.sort_by_key(|event| event.at);
+        let amount =
+            |kind| if let Kind::ChangeStake { amount } = kind { Some(amount) } else { None };
+        due.into_iter().filter_map(|event| amount(event.kind)).collect()
+    }
 }
 
 pub struct Steward {
     plan: Arc<Plan>,
     seats: Vec<Seat>,
+    open_shards: BTreeSet<u16>,
 }
 
 /// What it reads of a ledger.
@@ -34,6 +52,7 @@ pub struct Outlook<'a> {
     pub coming_rules: &'a Rules,
     /// The seats whose present operators have been slashed.
     pub slashed: Vec<ValidatorId>,
+    pub is_logged: &'a (dyn Fn(&PlannedBlock, &Plan) -> bool + Sync),
 }
 
 impl Steward {
@@ -44,15 +63,29 @@ impl Steward {
         is_needed.then(|| Self {
             plan: plan.clone(),
             seats: (0..plan.rules().validators).map(seat).collect(),
+            open_shards: (0..plan.rules().shards).collect(),
         })
     }
 
     /// Takes each handover's changes, once.
     pub fn note(&mut self, changes: &[Change]) {
+        for (shard, is_open) in changes.iter().filter_map(Change::opening) {
+            _ = if is_open {
+                self.open_shards.insert(shard)
+            } else {
+                self.open_shards.remove(&shard)
+            };
+        }
+        for change in changes.iter().filter_map(Change::stake) {
+            let seat = &mut self.seats[usize::from(change.validator)];
+            seat.stake_changes += 1;
+            seat.stake_revision += 1;
+        }
         for change in changes {
             let Some((validator, _)) = change.new_identity() else { continue };
             let seat = &mut self.seats[usize::from(validator)];
             seat.generation += 1;
+            seat.stake_revision += u32::from(change.gives_a_seat());
             seat.rotations += usize::from(!change.gives_a_seat());
         }
     }
@@ -100,14 +133,18 @@ impl Steward {
     /// The next few, each with its author. At most one of them needs approvals.
     pub fn motions(&self, now: Duration, outlook: &Outlook) -> Vec<(ValidatorId, Vec<Change>)> {
         let pending = outlook.motions.iter().flat_map(|entry| &entry.motion.changes);
+        let staked = pending.clone().filter_map(Change::stake).map(|stake| stake.validator);
         let mut busy: BTreeSet<_> = pending.filter_map(Change::validator).collect();
         let open = outlook.motions.iter().filter(|entry| !entry.has_passed());
         let authors: Vec<_> = open.map(|entry| entry.motion.validator).collect();
         busy.extend(&authors);
 
         let mut motions = Vec::new();
-        let changes =
-            if authors.is_empty() { self.joint_changes(now, outlook, &busy) } else { Vec::new() };
+        let changes = if authors.is_empty() {
+            self.joint_changes(now, outlook, &staked.chain(busy.clone()).collect())
+        } else {
+            Vec::new()
+        };
         busy.extend(changes.iter().filter_map(Change::validator));
         let seats = 0..self.plan.rules().validators;
         if let Some(author) = seats.clone().find(|id| !changes.is_empty() && !busy.contains(id)) {
@@ -137,7 +174,8 @@ impl Steward {
         outlook: &Outlook,
         busy: &BTreeSet<ValidatorId>,
     ) -> Vec<Change> {
-        let rules = self.plan.scenario.rules_at(now);
+        let rules =
+            Rules { shards: outlook.coming_rules.shards, ..self.plan.scenario.rules_at(now) };
         let rules = (rules != *outlook.coming_rules).then_some(Change::Rules(rules));
         let leaves = |&&id: &&ValidatorId| {
             let mut events = self.plan.events_of(id);
@@ -151,6 +189,33 @@ impl Steward {
         };
         let leavers =
             outlook.slashed.iter().filter(leaves).take(self.plan.rules().seats_given_at_once());
-        rules.into_iter().chain(leavers.map(reseat)).take(MAX_MOTION_CHANGES).collect()
+        let free = (0..self.plan.rules().validators).filter(|id| !busy.contains(id));
+        let stakes = free.filter_map(|validator| self.stake_change(validator, now));
+        let changes = rules.into_iter().chain(self.shard_changes(now, outlook)).chain(stakes);
+        changes.chain(leavers.map(reseat)).take(MAX_MOTION_CHANGES).collect()
+    }
+
+    fn stake_change(&self, validator: ValidatorId, now: Duration) -> Option<Change> {
+        let seat = &self.seats[usize::from(validator)];
+        let amount = *self.plan.stake_changes(validator, now).get(seat.stake_changes)?;
+        Some(StakeChange { validator, revision: seat.stake_revision, amount }.into())
+    }
+
+    /// A shard is retired once all its blocks are in the log, since each is owed a verdict.
+    fn shard_changes(&self, now: Duration, outlook: &Outlook) -> impl Iterator<Item = Change> {
+        let Plan { scenario, blocks, .. } = &*self.plan;
+        let added =
+            (outlook.coming_rules.shards..scenario.shards_at(now)).map(|shard| Change::AddShard {
+                shard,
+                key: Secret::test_producer(scenario.seed, shard).signing_key(),
+            });
+        let is_drained = |&&shard: &&u16| {
+            let mut own = blocks.iter().rev().filter(|block| block.shard == shard);
+            own.all(|block| (outlook.is_logged)(block, &self.plan))
+        };
+        let drained = self.open_shards.range(..scenario.retired_at(now)).filter(is_drained);
+        let is_new =
+            |it: &Change| outlook.motions.iter().all(|made| !made.motion.changes.contains(it));
+        added.chain(drained.map(|&shard| Change::RetireShard { shard }).filter(is_new))
     }
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
 use lattice_protocol::{Digest, Finality, Handover, Header, Proof, Succession, Verdict, era_of};
+use std::collections::BTreeMap;
 
 pub struct Eras {
     pub succession: Succession,
@@ -18,7 +19,23 @@ impl Eras {
     pub fn read(&mut self, node: &Handle) -> Result<Vec<Header>> {
         let known = self.succession.handovers().len();
         self.succession.extend(&readable_handovers(node, u64::MAX)).context("fork: a handover")?;
+        if self.succession.handovers().len() > known {
+            self.check_revisions()?;
+        }
         Ok(self.succession.handovers()[known..].iter().map(|handover| handover.header).collect())
+    }
+
+    /// No change of stake is made twice, or to its seat's next operator.
+    fn check_revisions(&self) -> Result<()> {
+        let mut revisions = BTreeMap::<_, u32>::new();
+        for change in self.succession.handovers().iter().flat_map(|handover| &handover.changes) {
+            let given = change.validator().filter(|_| change.gives_a_seat());
+            let Some(seat) = given.or(change.stake().map(|it| it.validator)) else { continue };
+            let revision = revisions.entry(seat).or_default();
+            ensure!(change.stake().is_none_or(|it| it.revision == *revision), "stake: {change:?}");
+            *revision += 1;
+        }
+        Ok(())
     }
 
     /// An era begins on the last header of the one before, and nowhere else.
@@ -55,6 +72,9 @@ impl Eras {
         let Some(proof) = node.stake_proof() else { return Ok(()) };
         self.succession.verify_stakes(&proof).context("proof: stakes")?;
         let settled = node.settled();
+        if let Some(proof) = settled.work_proof() {
+            self.succession.verify_work(&proof).context("proof: work")?;
+        }
         let held = settled.ledger.validators().iter().map(|validator| validator.stake);
         let is_now = proof.height == proof.finality.header.height;
         ensure!(!is_now || held.eq(proof.stakes.iter().copied()), "proof: stakes are {proof:?}");

@@ -1,13 +1,15 @@
-//! Draws the changes of keys, seats and rules that operators ask for during a run.
+//! Draws the changes of keys, seats, shards, stakes and rules that operators ask for during a run.
 
 use super::{Fault, Plan, lost_records::MIXED_FROM_SEED};
-use crate::{Millis, Rng, keys::SHARDS};
+use crate::{Millis, Rng, keys::SHARDS, load::LAST_SHARD};
 use lattice_protocol::ValidatorId;
 use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 
 /// The first era can end about 30 s in.
 const CALM_BEFORE: std::ops::Range<Millis> = 10_000..28_000;
+/// Each kind of plan has so many seeds, of which the upper half also changes shards and stakes.
+const SEEDS_OF_A_KIND: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reform {
@@ -18,6 +20,10 @@ pub enum Reform {
     Reseat(ValidatorId),
     Producer(u16),
     Rules,
+    AddShard,
+    RetireShard(u16),
+    /// By this amount, unless the seat has changed hands first.
+    Stake(ValidatorId, i64),
 }
 
 impl Plan {
@@ -38,6 +44,14 @@ impl Plan {
         }
         let others = [Reform::Producer(rng.random_range(0..SHARDS)), Reform::Rules];
         reforms.extend(others.into_iter().filter(|_| rng.random()));
+        if self.seed % SEEDS_OF_A_KIND >= SEEDS_OF_A_KIND / 2 {
+            reforms
+                .extend([Reform::AddShard, Reform::RetireShard(rng.random_range(0..LAST_SHARD))]);
+            for &seat in &seats[..3] {
+                // Two validators propose it, and it must be made once.
+                reforms.extend([Reform::Stake(seat, rng.random_range(-1 << 30..1 << 31) | 1); 2]);
+            }
+        }
         let latest = self.heal_at - 20_000.min(self.heal_at / 2);
         self.reforms =
             reforms.into_iter().map(|reform| (rng.random_range(0..latest), reform)).collect();
@@ -55,6 +69,12 @@ impl Plan {
             }
         }
         self
+    }
+
+    /// What a scenario needs in order to plan the blocks of a new shard.
+    pub fn shard_events(&self) -> &'static str {
+        let adds = self.reforms.iter().any(|(_, reform)| *reform == Reform::AddShard);
+        if adds { "\n[[event]]\nat = '0s'\nkind = 'add-shards'\nshards = 1" } else { "" }
     }
 
     pub(super) fn put_off(&mut self, time: Millis) {

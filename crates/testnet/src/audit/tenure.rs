@@ -7,13 +7,13 @@ use crate::{
 use lattice_protocol::{ValidatorId, Verdict};
 use std::collections::BTreeSet;
 
-enum Step<'a> {
+pub(super) enum Step<'a> {
     Verdict(&'a Verdict),
     Handover(&'a EraEnd),
 }
 
 /// In the order of the log. A handover comes after the verdicts of its own height.
-fn steps(records: &Records) -> Vec<Step<'_>> {
+pub(super) fn steps(records: &Records) -> Vec<Step<'_>> {
     let slashing = records.verdicts.iter().filter(|verdict| !verdict.slashed.is_empty());
     let eras = records.measurements.eras.iter().map(Step::Handover);
     let mut steps: Vec<_> = slashing.map(Step::Verdict).chain(eras).collect();
@@ -43,6 +43,14 @@ pub fn ousted(records: &Records) -> Vec<String> {
         }
     }
     breaches
+}
+
+/// P7: a block that came while its shard was not open gets no verdict.
+pub fn on_shut_shards(records: &Records) -> Vec<String> {
+    let strays = records.verdicts.iter().filter(|it| !records.is_open_at(it.shard, it.logged_us));
+    strays
+        .map(|it| super::about(it.shard, it.slot, "logged while its shard was not open"))
+        .collect()
 }
 
 /// The most seats that were held at once by members of lying groups, or by slashed operators.

@@ -1,10 +1,13 @@
 //! Plays every operator: signs the steward's motions and approvals, and sends them to a node.
 
-use super::{CONCURRENCY, Observer, watcher::COLLECT_INTERVAL};
-use crate::steward::{Outlook, Steward};
+use super::{CONCURRENCY, Observer, locked, watcher::COLLECT_INTERVAL};
+use crate::{
+    plan::PlannedBlock,
+    steward::{Outlook, Steward},
+};
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
-use lattice_api::client::{Client, ClientError};
+use lattice_api::client::ClientError;
 use lattice_protocol::{Committee, Motion, Petition, Proposal, Secret, Succession};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -28,7 +31,7 @@ impl Observer {
         loop {
             sleep(COLLECT_INTERVAL).await;
             if let Some(now) = self.clock.now() {
-                _ = timeout(ROUND_LIMIT, operators.act(&self.some_node().api, now)).await;
+                _ = timeout(ROUND_LIMIT, operators.act(&self, now)).await;
             }
         }
     }
@@ -36,7 +39,8 @@ impl Observer {
 
 impl Operators {
     /// A refusal means that the ledger has moved on, which the next round sees.
-    async fn act(&mut self, node: &Client, now: Duration) -> Result<(), ClientError> {
+    async fn act(&mut self, observer: &Observer, now: Duration) -> Result<(), ClientError> {
+        let node = &observer.some_node().api;
         let (pending, roster) = (node.motions().await?, node.validators().await?);
         node.follow(&mut self.succession).await?;
         let handovers = self.succession.handovers();
@@ -51,7 +55,9 @@ impl Operators {
         let slashed = roster.validators.iter().filter(|entry| entry.slashes > 0);
         let slashed = slashed.map(|entry| entry.validator).collect();
         let coming_rules = &pending.coming_rules;
-        let outlook = Outlook { motions: &pending.motions, coming_rules, slashed };
+        let is_logged =
+            &|it: &PlannedBlock, _: &_| locked(&observer.sightings).has_seen(it.shard, it.slot);
+        let outlook = Outlook { motions: &pending.motions, coming_rules, slashed, is_logged };
         let propose = |(validator, changes)| async move {
             let serial = node.validator(validator).await?.next_serial;
             let proposal = Proposal::new(Motion { validator, serial, changes }, None, coming_rules);

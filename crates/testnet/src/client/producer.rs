@@ -36,7 +36,7 @@ impl Observer {
         let maker = self.clone();
         std::thread::spawn(move || maker.make_blocks(units_per_s, &made));
         let new_queue = |_| Arc::new(Semaphore::new(UNLOGGED_PER_SHARD));
-        let queues: Vec<_> = (0..self.plan.rules().shards).map(new_queue).collect();
+        let queues: Vec<_> = (0..self.plan.scenario.shards_in_the_end()).map(new_queue).collect();
         let mut submissions = JoinSet::new();
         while let Some((due, block)) = blocks.recv().await {
             self.sleep_until(due.as_secs_f64()).await;
@@ -57,7 +57,7 @@ impl Observer {
     fn make_blocks(&self, units_per_s: u64, made: &mpsc::Sender<(Duration, Signed<Block>)>) {
         let (scenario, network) = (&self.plan.scenario, self.genesis.id());
         let secret = |shard| Secret::test_producer(scenario.seed, shard);
-        let secrets: Vec<_> = (0..scenario.rules.shards).map(secret).collect();
+        let secrets: Vec<_> = (0..scenario.shards_in_the_end()).map(secret).collect();
         let make = |planned: &PlannedBlock| {
             let PlannedBlock { shard, slot, due, truth, .. } = *planned;
             if locked(&self.sightings).has_seen(shard, slot) {

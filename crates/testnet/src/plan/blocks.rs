@@ -62,13 +62,12 @@ impl Order {
 
 pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let zipf = |rank| f64::from(rank).powf(-scenario.traffic.skew);
-    let weights: Vec<f64> = (1..=scenario.rules.shards).map(zipf).collect();
+    let weights: Vec<f64> = (1..=scenario.shards_in_the_end()).map(zipf).collect();
     let shortest_slot = scenario.slot_of(0).min(scenario.slot);
     let slots = (0..).take_while(|&slot| shortest_slot * slot < scenario.duration);
     let blocks = slots.flat_map(|slot| good_blocks(scenario, &weights, slot));
-    // A network that was resized may have fewer shards than were to be idle.
-    let busy_shards = scenario.rules.shards.saturating_sub(scenario.traffic.idle_shards).max(1);
-    let is_sent = |block: &PlannedBlock| block.due < scenario.duration && block.shard < busy_shards;
+    let is_sent =
+        |it: &PlannedBlock| it.due < scenario.duration && scenario.is_producing(it.shard, it.due);
     let mut blocks: Vec<_> = blocks.filter(is_sent).collect();
     let shards = WeightedIndex::new(&weights).expect("weights are positive");
     for (spoiler, event) in scenario.events.iter().enumerate() {
@@ -79,7 +78,7 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
             let due = event.at + span.mul_f64(rng.random());
             let first = rng.sample(&shards) as u16;
             let slot = |shard| (due.as_nanos() / scenario.slot_of(shard).as_nanos()) as u32;
-            let found = ((first..scenario.rules.shards).chain(0..first))
+            let found = ((first..scenario.shards_in_the_end()).chain(0..first))
                 .filter_map(|shard| index(&blocks, shard, slot(shard)))
                 .find(|&found| blocks[found].truth == Truth::Good)?;
             let block = &mut blocks[found];
@@ -98,7 +97,7 @@ pub(super) fn index(blocks: &[PlannedBlock], shard: u16, slot: u32) -> Option<us
 
 /// One slot's blocks. The heaviest go to the shards that a weighted draw puts first.
 fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBlock> {
-    let (shards, mut rng) = (scenario.rules.shards, scenario.rng("work", slot.into()));
+    let (shards, mut rng) = (scenario.shards_in_the_end(), scenario.rng("work", slot.into()));
     let cap = Duration::from_micros(scenario.rules.back_limit_us).mul_f64(SHARE_OF_BACK_LIMIT);
     let mut draw_work = || {
         let spread = (WORK_LOG_SD * rng.sample::<f64, _>(StandardNormal)).exp();

@@ -13,6 +13,12 @@ pub struct EraEnd {
     pub replaced: Vec<ValidatorId>,
     pub rotated: Vec<ValidatorId>,
     pub rules: Option<Rules>,
+    /// The shards that it added (true) or retired.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shards: Vec<(u16, bool)>,
+    /// Each seat whose stake it changed, with the amount.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stakes: Vec<(ValidatorId, i64)>,
 }
 
 impl EraEnd {
@@ -22,7 +28,10 @@ impl EraEnd {
             alike.filter_map(Change::new_identity).map(|(validator, _)| validator).collect()
         };
         let rules = changes.iter().filter_map(Change::new_rules).next_back().cloned();
-        Self { height, time_us, replaced: rekeyed(true), rotated: rekeyed(false), rules }
+        let shards = changes.iter().filter_map(Change::opening).collect();
+        let stakes = changes.iter().filter_map(Change::stake).map(|it| (it.validator, it.amount));
+        let (replaced, rotated, stakes) = (rekeyed(true), rekeyed(false), stakes.collect());
+        Self { height, time_us, replaced, rotated, rules, shards, stakes }
     }
 }
 
@@ -43,6 +52,12 @@ impl Records {
     pub fn rules_at(&self, logged_us: u64) -> &Rules {
         let changed = self.eras_before(logged_us).iter().rev().find_map(|era| era.rules.as_ref());
         changed.unwrap_or(self.plan.rules())
+    }
+
+    /// Whether the shard took blocks at this log time.
+    pub fn is_open_at(&self, shard: u16, time_us: u64) -> bool {
+        let mut changes = self.eras_before(time_us).iter().flat_map(|era| &era.shards);
+        changes.rfind(|it| it.0 == shard).map_or(shard < self.plan.rules().shards, |it| it.1)
     }
 
     /// How many operators had left the seat by this log time.

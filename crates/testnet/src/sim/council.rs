@@ -7,7 +7,7 @@ use crate::{
 };
 use lattice_api::wire::MotionEntry;
 use lattice_ledger::Ledger;
-use lattice_protocol::{Custody, Petition};
+use lattice_protocol::{Custody, Entry, Petition};
 use std::time::Duration;
 
 /// As many as a node's batch holds.
@@ -30,7 +30,11 @@ impl Council {
         let motions: Vec<_> = MotionEntry::all(ledger).collect();
         let slashed = (0..).zip(ledger.validators()).filter(|(_, each)| each.slashes > 0);
         let slashed = slashed.map(|(validator, _)| validator).collect();
-        let outlook = Outlook { motions: &motions, coming_rules: &ledger.coming_rules(), slashed };
+        let is_logged = &|planned: &_, plan: &_| {
+            !ledger.standing(&Entry::Block(unsigned(super::block(planned, plan)))).may_count()
+        };
+        let coming_rules = &ledger.coming_rules();
+        let outlook = Outlook { motions: &motions, coming_rules, slashed, is_logged };
         let propose =
             |(validator, changes)| Petition::from(unsigned(ledger.proposal(validator, changes)));
         let approvals = self.steward.approvals(&motions).into_iter().take(APPROVALS_PER_HEIGHT);

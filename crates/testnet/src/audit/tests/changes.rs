@@ -31,10 +31,9 @@ fn a_slash_is_judged_by_the_rules_of_its_time() {
     let lenient =
         Rules { slash_factor: Factor::from_thousandths(1_000_000), ..CHANGES.plan.rules().clone() };
     let from = |time_us| {
-        let (replaced, rotated, rules) = (Vec::new(), Vec::new(), Some(lenient.clone()));
+        let rules = Some(lenient.clone());
         broken_by(|records| {
-            records.measurements.eras =
-                vec![EraEnd { height: 64, time_us, replaced, rotated, rules }];
+            records.measurements.eras = vec![EraEnd { rules, ..EraEnd::new(64, time_us, &[]) }];
         })
     };
     assert_eq!((from(0), from(u64::MAX)), (vec![P1], vec![]));
@@ -49,6 +48,27 @@ fn an_operator_who_was_never_slashed_keeps_its_seat_and_keys() {
     let honest = (0..30).find(is_left_alone).unwrap();
     assert_eq!(broken_by(|records| records.measurements.eras[0].replaced.push(honest)), [P6]);
     assert_eq!(broken_by(|records| records.measurements.eras[0].rotated.push(honest)), [P6]);
+}
+
+#[test]
+fn shards_and_stakes_change_as_planned_and_the_audit_follows_them() {
+    let scenario = BuiltIn::find("small-resizing").unwrap().scenario();
+    let records = simulate(Plan::new(scenario), Timing::default());
+    let open = (0..6).map(|shard| records.is_open_at(shard, u64::MAX));
+    assert!(open.eq([false, false, true, true, true, true]));
+    assert!(records.verdicts.iter().any(|verdict| verdict.shard == 5));
+    assert_eq!(records.measurements.eras.iter().flat_map(|era| &era.stakes).count(), 13 + 2);
+
+    let broken_by = |doctor: fn(&mut EraEnd)| {
+        let mut records = records.clone();
+        records.measurements.eras.iter_mut().for_each(doctor);
+        Audit::of(&records).broken()
+    };
+    assert_eq!(broken_by(|_| ()), []);
+    assert_eq!(broken_by(|era| era.stakes.clear()), [P6]);
+    assert_eq!(broken_by(|era| era.stakes.push((0, 0))), [P6]);
+    assert_eq!(broken_by(|era| era.shards.clear()), [P7]);
+    assert_eq!(broken_by(|era| era.shards.push((2, false))), [P7]);
 }
 
 #[test]
