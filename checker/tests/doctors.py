@@ -307,6 +307,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "kept through a slash": stake(0, 1_000_000_000),
         "the other side's penalty": stake(0, 900_000_000),
     },
+    "open-shard": {"a shard that was never added": quorum_signs(0, shard=7)},
     "one-block": {
         "both counted": adds(post(1, block(0, "ff"), "counted")),
         "the winner was refused": adds(post(3, block(1), 409)),

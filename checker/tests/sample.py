@@ -5,7 +5,7 @@ from copy import deepcopy
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from checker import eras, formats
-from checker.checks.honesty import FULL_STAKE
+from checker.eras import FULL_STAKE
 from checker.checks.proofs import POSSESSION_TAG, VOTE_TAG
 from checker.formats import Json
 from checker.record import End, Event, Exchange, Record, Setup

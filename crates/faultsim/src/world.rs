@@ -347,7 +347,8 @@ impl<'a> World<'a> {
                 _ = cable.incoming.try_send((datagram.from, datagram.bytes.clone()));
             }
         }
-        for entry in self.clients.due(&self.keys, self.now) {
+        let shards = self.history.eras.succession.current().rules().shards;
+        for entry in self.clients.due(&self.keys, shards, self.now) {
             let far = self.network.far_machine(self.now);
             let doors = far.map_or(&self.machines[..], |far| &self.machines[far..=far]);
             let honest = doors.iter().filter(|machine| machine.is_member(&self.keys));

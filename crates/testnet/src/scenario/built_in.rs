@@ -67,6 +67,7 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "withheld-data",
     "small-chaos",
     "small-changes",
+    "small-resizing",
     "small-third-down",
     "small-silent-third",
     "small-bad-links",

@@ -6,9 +6,9 @@ use super::{
     rules::check_scenario_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
-use lattice_protocol::{Factor, LaneCount, Rules};
+use lattice_protocol::{Factor, LaneCount, MAX_AMOUNT, MAX_SHARDS, Rules};
 use serde::Deserialize;
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU16, ops::Range, time::Duration};
 use toml::Spanned;
 
 /// Every validator process holds the whole plan.
@@ -94,6 +94,8 @@ struct EventTable {
     loss: Option<Spanned<Fraction>>,
     share: Option<Spanned<Fraction>>,
     offset: Option<Spanned<Offset>>,
+    shards: Option<Spanned<NonZeroU16>>,
+    amount: Option<Spanned<i64>>,
     rules: Option<Spanned<RulesTable>>,
 }
 
@@ -123,6 +125,9 @@ enum KindName {
     ReplaceSlashed,
     RotateKeys,
     ChangeRules,
+    AddShards,
+    RetireShards,
+    ChangeStake,
 }
 
 impl Scenario {
@@ -144,7 +149,7 @@ impl Scenario {
 
     pub(super) fn check_length(&self) -> Result<(), String> {
         let slots = |shard| self.duration.as_nanos().div_ceil(self.slot_of(shard).as_nanos());
-        match (0..self.rules.shards).map(slots).sum() {
+        match (0..self.shards_in_the_end()).map(slots).sum() {
             ..=MOST_BLOCKS => Ok(()),
             blocks => Err(format!("that makes {blocks} blocks, and a run holds {MOST_BLOCKS}")),
         }
@@ -201,6 +206,19 @@ impl File {
             scenario.events.push(table.into_inner().into_event(&scenario)?);
         }
         for (event, span) in scenario.events.iter().zip(spans) {
+            let shards = scenario.shards_at(event.at);
+            match event.kind {
+                Kind::AddShards { .. } if shards > MAX_SHARDS => {
+                    return Err((span, format!("a network has at most {MAX_SHARDS} shards")));
+                }
+                Kind::AddShards { .. } => {
+                    scenario.check_length().map_err(|cause| (span.clone(), cause))?
+                }
+                Kind::RetireShards { .. } if scenario.retired_at(event.at) > shards => {
+                    return Err((span, format!("there are only {shards} shards to retire")));
+                }
+                _ => {}
+            }
             if let Kind::ChangeRules(_) = event.kind {
                 check_scenario_rules(&scenario.rules_at(event.at))
                     .map_err(|cause| (span, cause))?;
@@ -345,9 +363,8 @@ impl EventTable {
         if let Some(until) = self.until.as_ref().filter(|until| until.get_ref().0 <= at) {
             return Err((until.span(), "`until` must be after `at`".into()));
         }
-        let is_for_all = matches!(kind, Kind::ChangeRules(_));
-        if let Some(until) = self.until.as_ref().filter(|_| is_for_all || kind == Kind::RotateKeys)
-        {
+        let is_for_all = kind.is_for_all();
+        if let Some(until) = self.until.as_ref().filter(|_| kind.happens_once()) {
             return Err((until.span(), format!("a {} event happens once, at `at`", kind.name())));
         }
         let group = self.group.take_if(|_| !is_for_all);
@@ -409,6 +426,17 @@ impl EventTable {
             KindName::Pause => Kind::Pause,
             KindName::ReplaceSlashed => Kind::ReplaceSlashed,
             KindName::RotateKeys => Kind::RotateKeys,
+            KindName::AddShards => Kind::AddShards {
+                shards: optional(&mut self.shards).ok_or(needs("`shards`"))?.get(),
+            },
+            KindName::RetireShards => Kind::RetireShards {
+                shards: optional(&mut self.shards).ok_or(needs("`shards`"))?.get(),
+            },
+            KindName::ChangeStake => Kind::ChangeStake {
+                amount: optional(&mut self.amount)
+                    .filter(|amount| (1..=MAX_AMOUNT).contains(&amount.unsigned_abs()))
+                    .ok_or(needs("`amount`, from 1 to 10^15 with either sign"))?,
+            },
             KindName::ChangeRules => {
                 Kind::ChangeRules(check_amendment(self.rules.take().ok_or(needs("`rules`"))?)?)
             }
@@ -446,6 +474,8 @@ impl EventTable {
             self.loss.as_ref().map(Spanned::span),
             self.share.as_ref().map(Spanned::span),
             self.offset.as_ref().map(Spanned::span),
+            self.shards.as_ref().map(Spanned::span),
+            self.amount.as_ref().map(Spanned::span),
             self.group.as_ref().map(Spanned::span),
             self.rules.as_ref().map(Spanned::span),
         ];
