@@ -97,13 +97,13 @@ class Payment:
 def payments(handovers: list[Json]) -> Iterator[Payment]:
     leavers = Counter[int]()
     for handover in handovers:
-        height, time_us = handover["header"]["height"], handover["header"]["time_us"]
+        header = handover["header"]
         for change in handover["changes"]:
             if "seat" in change:
                 leavers[change["seat"]["validator"]] += 1
             elif found := stake_change(change):
                 seat, amount = found
-                yield Payment(height, time_us, (seat, leavers[seat]), amount)
+                yield Payment(header["height"], header["time_us"], (seat, leavers[seat]), amount)
 
 
 @dataclass
