@@ -5,8 +5,8 @@ from copy import deepcopy
 from py_arkworks_bls12381 import G1Point, G2Point, Scalar
 
 from checker import eras, formats
-from checker.eras import FULL_STAKE
 from checker.checks.proofs import POSSESSION_TAG, VOTE_TAG
+from checker.eras import FULL_STAKE
 from checker.formats import Json
 from checker.record import End, Event, Exchange, Record, Setup
 
