@@ -33,7 +33,8 @@ fn a_slash_is_judged_by_the_rules_of_its_time() {
     let from = |time_us| {
         let rules = Some(lenient.clone());
         broken_by(|records| {
-            records.measurements.eras = vec![EraEnd { rules, ..EraEnd::new(64, time_us, &[]) }];
+            records.measurements.eras.push(EraEnd { rules, ..EraEnd::new(64, time_us, &[]) });
+            records.measurements.eras.sort_by_key(|era| era.time_us);
         })
     };
     assert_eq!((from(0), from(u64::MAX)), (vec![P1], vec![]));
