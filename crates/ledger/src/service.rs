@@ -5,7 +5,7 @@
 //! therefore asks for one reading of a block that has closed, and allows time for any machine.
 
 use crate::{Effects, Ledger, OpenBlock, PATIENCE_US, Vote, conduct};
-use lattice_protocol::{Block, BlockRef, Rules, ValidatorId, Work};
+use lattice_protocol::{Block, BlockReading, BlockRef, Rules, ValidatorId, Work};
 use lattice_rules::RATIO_RANGE_PPM;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -144,7 +144,12 @@ impl Ledger {
         Arc::make_mut(&mut self.roster.arrears).insert(validator, owed);
     }
 
-    pub(crate) fn note_late_reading(&mut self, validator: ValidatorId) {
+    /// Its probe may be all that the log hears of a machine that has slowed down.
+    pub(crate) fn note_late_reading(
+        &mut self,
+        &BlockReading { validator, reading, .. }: &BlockReading,
+    ) {
+        self.ratios.note_probe(validator, reading.probe_ns, self.now_us);
         self.roster.hear(validator, self.now_us);
         self.roster.get_mut(validator).service.late_readings += 1;
         self.clear_arrears(validator);

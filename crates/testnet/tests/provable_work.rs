@@ -77,14 +77,14 @@ fn so_is_a_whole_third_that_understates_every_block() {
     assert_flags(setting, 4);
 }
 
-/// It is nine times slower than the median. Beyond ten, none of its readings could count (E3).
+/// Its ratio is about nine. Beyond ten, none of its readings could count (E3).
 #[test]
 fn a_slow_machine_that_no_block_waits_for_clears_itself_with_late_readings() {
     let setting = "duration = '5m'
         network = { validators = 7, shards = 2, slot = '2s', backers = 1, checkers = 2 }
         traffic.work = '2s'
         groups.slow = { count = 1, pick = 'slowest' }
-        event = [{ at = '0s', kind = 'hardware-change', group = 'slow', factor = 4 }]";
+        event = [{ at = '0s', kind = 'hardware-change', group = 'slow', factor = 3.5 }]";
     let (plan, seen) = run(setting, 1);
     let (work, ever) = &seen[usize::from(plan.groups["slow"][0])];
     assert!(ever.is_empty() && work.late_readings > work.readings, "{ever:?}, {work}");
