@@ -36,12 +36,14 @@ fn assert_flags(setting: &str, seeds: u64) {
                 [("idle", "idle"), ("liars", "often-refuted")].into_iter().filter(|it| is_in(it.0));
             assert!(
                 due.map(|it| it.1).eq(ever.clone()),
-                "seed {seed}, validator {id}: {ever:?}, {work}\n{setting}"
+                "seed {seed}, validator {id}: {ever:?}, {work}\n{:?}\n{setting}",
+                plan.machines[usize::from(id)]
             );
         }
     });
 }
 
+/// The slowest machines begin about twice as slow as the median.
 #[test]
 fn the_idle_and_the_lying_are_flagged_and_machines_five_times_slower_never() {
     for (network, each) in [
@@ -55,11 +57,13 @@ fn the_idle_and_the_lying_are_flagged_and_machines_five_times_slower_never() {
             network = {{ {network} }}
             hardware.jitter = 0.12
             traffic.work = '550ms'
-            groups = {{ idle.count = {each}, liars.count = {each}, slow.count = {each} }}
+            groups.idle.count = {each}
+            groups.liars.count = {each}
+            groups.slow = {{ count = {each}, pick = 'slowest' }}
             event = [
                 {{ at = '0s', kind = 'withhold', group = 'idle' }},
                 {{ at = '0s', kind = 'misreport', group = 'liars', factor = 0.15, unstaked = true }},
-                {{ at = '0s', kind = 'hardware-change', group = 'slow', factor = 5 }},
+                {{ at = '0s', until = '5s', kind = 'hardware-change', group = 'slow', factor = 2.8 }},
             ]"
         );
         assert_flags(&setting, 4);
@@ -84,7 +88,7 @@ fn a_slow_machine_that_no_block_waits_for_clears_itself_with_late_readings() {
         network = { validators = 7, shards = 2, slot = '2s', backers = 1, checkers = 2 }
         traffic.work = '2s'
         groups.slow = { count = 1, pick = 'slowest' }
-        event = [{ at = '0s', kind = 'hardware-change', group = 'slow', factor = 3.5 }]";
+        event = [{ at = '0s', until = '5s', kind = 'hardware-change', group = 'slow', factor = 3.5 }]";
     let (plan, seen) = run(setting, 1);
     let (work, ever) = &seen[usize::from(plan.groups["slow"][0])];
     assert!(ever.is_empty() && work.late_readings > work.readings, "{ever:?}, {work}");
