@@ -10,10 +10,15 @@ use lattice_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// With its header it fits one message of the link.
-pub const MAX_BODY_BYTES: usize = 496 << 10;
+/// In any network. It fits a proposal, and a page of history beside the shorter batches before it.
+pub const MAX_BODY_BYTES: usize = 768 << 10;
+/// A block whose numbers are the largest.
+const LONGEST_ENTRY_BYTES: usize = 147;
+/// The most petitions, the beacon and the skipped validators.
+const MOST_OTHER_BYTES: usize = 32 << 10;
 
 pub struct Body {
+    encoded_bytes: usize,
     beacon: Beacon,
     pub entries: Vec<Entry>,
     pub petitions: Vec<Petition>,
@@ -26,38 +31,16 @@ pub struct Body {
 /// Reports or readings of one block name it once, which saves a third.
 type ByBlock = BTreeMap<BlockRef, Vec<(ValidatorId, Reading, Signature)>>;
 
-#[derive(Serialize, Deserialize)]
-struct Packed {
-    beacon: Beacon,
+#[derive(Default, Serialize, Deserialize)]
+struct Entries {
     others: Vec<Entry>,
     reports: ByBlock,
     readings: ByBlock,
-    petitions: Vec<Petition>,
-    /// One bit for each validator.
-    skipped: Signers,
-    is_crowded: bool,
 }
 
-impl Body {
-    pub fn encode(
-        network: &Digest,
-        view: u64,
-        leader: &Secret,
-        entries: &[Entry],
-        petitions: &[Petition],
-        skipped: &[ValidatorId],
-        is_crowded: bool,
-    ) -> Bytes {
-        let beacon = leader.beacon(network, view);
-        let mut packed = Packed {
-            beacon,
-            others: Vec::new(),
-            reports: BTreeMap::new(),
-            readings: BTreeMap::new(),
-            petitions: petitions.to_vec(),
-            skipped: skipped.iter().copied().collect(),
-            is_crowded,
-        };
+impl Entries {
+    fn of(entries: &[Entry]) -> Self {
+        let mut packed = Self::default();
         for entry in entries {
             match *entry {
                 Entry::Report(Signed {
@@ -75,6 +58,39 @@ impl Body {
                 other => packed.others.push(other),
             }
         }
+        packed
+    }
+}
+
+/// The room that these entries take in a batch.
+pub fn body_bytes(entries: &[Entry]) -> usize {
+    postcard::to_stdvec(&Entries::of(entries)).expect("entries are plain data").len()
+}
+
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    beacon: Beacon,
+    entries: Entries,
+    petitions: Vec<Petition>,
+    /// One bit for each validator.
+    skipped: Signers,
+    is_crowded: bool,
+}
+
+impl Body {
+    pub fn encode(
+        network: &Digest,
+        view: u64,
+        leader: &Secret,
+        entries: &[Entry],
+        petitions: &[Petition],
+        skipped: &[ValidatorId],
+        is_crowded: bool,
+    ) -> Bytes {
+        let beacon = leader.beacon(network, view);
+        let (petitions, skipped) = (petitions.to_vec(), skipped.iter().copied().collect());
+        let packed =
+            Packed { beacon, entries: Entries::of(entries), petitions, skipped, is_crowded };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
 
@@ -82,9 +98,7 @@ impl Body {
         let bytes = Some(bytes).filter(|bytes| bytes.len() <= MAX_BODY_BYTES)?;
         let Packed {
             beacon,
-            others: mut entries,
-            reports,
-            readings,
+            entries: Entries { others: mut entries, reports, readings },
             petitions,
             skipped,
             is_crowded,
@@ -100,17 +114,30 @@ impl Body {
                 Entry::Reading(Signed { message, signature })
             }));
         }
-        Some(Self { beacon, entries, petitions, skipped: skipped.iter().collect(), is_crowded })
+        Some(Self {
+            encoded_bytes: bytes.len(),
+            beacon,
+            entries,
+            petitions,
+            skipped: skipped.iter().collect(),
+            is_crowded,
+        })
     }
 
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
         self.beacon.is_of(draw_key, committee.history(), view)
             && self.entries.len() <= max_entries(committee.rules().validators)
+            && !self.is_padded()
             && self.skips_few_enough(committee.rules())
             && committee.verify_entries(&self.entries)
             && fit_a_batch(&self.petitions)
             && self.petitions.iter().all(|petition| committee.verify_petition(petition).is_ok())
+    }
+
+    /// So a batch's bytes are bounded by its entries, and those by the shards and the validators.
+    pub fn is_padded(&self) -> bool {
+        self.encoded_bytes > self.entries.len() * LONGEST_ENTRY_BYTES + MOST_OTHER_BYTES
     }
 
     fn skips_few_enough(&self, rules: &Rules) -> bool {

@@ -19,7 +19,9 @@ pub mod timers;
 
 pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
 pub use opening::opening_after;
-pub use overlay::{Action, Answers, Claim, Delays, HoldNote, Mark, Overlay, Standing};
+pub use overlay::{
+    Action, Answers, Claim, Delays, HoldNote, MOST_COPIES, Mark, Overlay, Standing, Timeouts,
+};
 pub use piece::{Cut, MAX_PROPOSAL_BYTES, Parcel, Piece, Route};
 pub use shape::{ORDINARY_LINE, Shape};
 pub use signing_record::SigningRecord;

@@ -4,7 +4,7 @@
 //! No batch may be dropped then, since it may yet prove to be notarized. Nor may the views stop,
 //! since only a fresh one can become final. So leaders repeat the newest batch.
 
-/// A quarter of a gigabyte, if all are full.
+/// Under half a gigabyte, if all are full.
 const MOST_BATCHES: usize = 512;
 /// A node that catches up holds many batches too, but it knows of a recent finalization.
 const STALLED_AFTER_VIEWS: u64 = 512;

@@ -205,6 +205,15 @@ fn a_body_with_more_than_the_most_entries_gets_no_vote() {
 }
 
 #[test]
+fn a_body_that_is_far_longer_than_its_entries_need_gets_no_vote() {
+    let is_approved = |padding| {
+        let padded = [&body(1, &[block(0, 1, 1)])[..], &vec![0; padding]].concat();
+        Body::decode(&padded).unwrap().is_rightly_signed(&COMMITTEE, 1, 0)
+    };
+    assert!(is_approved(0) && !is_approved(40_000));
+}
+
+#[test]
 fn a_damaged_record_is_refused_or_decodes_to_no_more_than_it_held() {
     let mut chain = empty_chain();
     let batch = (0..64).map(|_| grow(&mut chain)).last().unwrap();

@@ -72,7 +72,9 @@ fn the_most_petitions_fit_beside_the_most_entries() {
             &[],
             false,
         );
-        assert_eq!(Body::decode(&bytes).unwrap().petitions, petitions);
+        let body = Body::decode(&bytes).unwrap();
+        assert_eq!(body.petitions, petitions);
+        assert!(!body.is_padded());
     }
 }
 
