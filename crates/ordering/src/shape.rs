@@ -10,8 +10,11 @@ pub const ORDINARY_LINE: f64 = 12_500_000.0;
 const BURST: Duration = Duration::from_millis(40);
 /// Pieces take a hop more than a whole proposal, which fewer than these do not make up for.
 const FEWEST_NEEDED: usize = 3;
-/// Each piece also carries up to 400 bytes of ticket, route and signature.
-const SMALLEST_PIECE_BYTES: usize = 2000;
+/// With its ticket, route and signature, it fits two datagrams.
+const SMALLEST_PIECE_BYTES: usize = 1700;
+/// From here on most long pieces would wait for the link's repairs at each hop, while enough of the
+/// smallest get through without.
+const CUT_FINE_FROM_LOSS: f64 = 0.015;
 /// It is well within the longest message of the link.
 const LONGEST_WHOLE_AMONG_FEW: usize = 256 << 10;
 /// All the lines on a proposal's way take no longer than this for it, so that its view does not time out.
@@ -30,11 +33,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// For a proposal of so many `bytes`, from a leader whose line carries `line` bytes a second.
-    pub fn of(bytes: usize, validators: usize, line: f64) -> Self {
+    /// For a proposal of so many `bytes`, from a leader whose line carries `line` bytes a second and
+    /// loses a share `loss` of datagrams.
+    pub fn of(bytes: usize, validators: usize, line: f64, loss: f64) -> Self {
         let width = relay_width(validators);
         let burst = (line.min(ORDINARY_LINE) * BURST.as_secs_f64()) as usize;
-        let needed = bytes.div_ceil((burst / width).max(SMALLEST_PIECE_BYTES)).min(MOST_NEEDED);
+        let wanted = if loss < CUT_FINE_FROM_LOSS { burst / width } else { 0 };
+        let needed = bytes.div_ceil(wanted.max(SMALLEST_PIECE_BYTES)).min(MOST_NEEDED);
         // Among few, the leader would send hardly less in pieces.
         if needed < FEWEST_NEEDED || (width <= FEWEST_NEEDED && bytes <= LONGEST_WHOLE_AMONG_FEW) {
             return Self { needed: 1, sent: 1, piece_bytes: bytes, width };
@@ -47,7 +52,7 @@ impl Shape {
     /// followed by a larger one, and so on for ever.
     pub fn longest_in_time(validators: usize, line: f64) -> usize {
         let is_in_time = |&bytes: &usize| {
-            Self::of(bytes, validators, line).time_on(line) <= LONGEST_ON_THE_LINES
+            Self::of(bytes, validators, line, 0.0).time_on(line) <= LONGEST_ON_THE_LINES
         };
         (0..=MAX_PROPOSAL_BYTES).rev().step_by(256).find(is_in_time).unwrap_or(0)
     }

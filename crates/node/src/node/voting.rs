@@ -42,7 +42,7 @@ impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.leading.propose_at = None;
-        self.overlay.set_thin_line(self.network.link.thin_line_rate());
+        self.overlay.set_line(self.network.link.thin_line_rate(), self.network.link.loss());
         if !self.forks.may_vote(Instant::now()) {
             self.overlay.set_fit_to_lead(false);
             return Ok(None);

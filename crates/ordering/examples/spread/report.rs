@@ -11,6 +11,8 @@ pub struct Cost {
     pub bytes_in: usize,
     pub datagrams_in: usize,
     pub messages_in: usize,
+    /// Without headers, and without the link's repairs and soundings.
+    pub message_bytes_out: usize,
 }
 
 /// From one proposal to the next.
@@ -29,7 +31,7 @@ impl View {
 
     pub fn busiest_relay(&self) -> usize {
         let others = (0..).zip(&self.costs).filter(|&(node, _)| node != self.leader);
-        others.map(|(_, cost)| cost.bytes_out).max().unwrap_or(0)
+        others.map(|(_, cost)| cost.message_bytes_out).max().unwrap_or(0)
     }
 
     fn of_usual_node(&self, figure: fn(&Cost) -> usize) -> usize {
@@ -64,7 +66,7 @@ impl fmt::Display for Report {
         write!(
             f,
             "notarized in {} ms, at most {}; {} of {} failed; leader {} kB out, {} in; \
-             busiest relay {} kB out; a node {} kB in, {} datagrams, {} messages",
+             busiest relay {} kB of messages; a node {} kB in, {} datagrams, {} messages",
             median(self.times()).as_millis(),
             self.times().max().unwrap_or_default().as_millis(),
             self.failed(),

@@ -10,7 +10,7 @@ const BATCH_BYTES: usize = 500_000;
 
 /// Whole copies would take nine batches of the leader's line, and seven of a relay's.
 fn full_batches_among_64(options: &str) -> Report {
-    let line = format!("spread --validators 64 --batch 500 --queue 2000 --views 6 {options}");
+    let line = format!("spread --validators 64 --batch 500 --views 6 {options}");
     let report = run(Setting::parse_from(line.split_whitespace()));
     assert_eq!((report.0.len(), report.failed()), (6, 0), "{report}");
     report
@@ -30,4 +30,11 @@ fn no_uplink_carries_more_than_a_few_copies_of_a_full_batch() {
 fn a_third_that_relays_falsely_and_keeps_asking_costs_no_view() {
     let report = full_batches_among_64("--fault lying");
     assert!(median(report.times()) < Duration::from_millis(1500), "{report}");
+}
+
+/// Pieces of the usual length would take over a second.
+#[test]
+fn a_little_loss_costs_no_repairs_in_a_row() {
+    let report = full_batches_among_64("--loss 0.05");
+    assert!(median(report.times()) < Duration::from_millis(800), "{report}");
 }

@@ -128,6 +128,7 @@ impl World {
     fn step(&mut self, me: ValidatorId, event: Event) {
         let (now, mut out) = (self.now, Outgoing::default());
         let Node { overlay, link, .. } = &mut self.nodes[usize::from(me)];
+        link.pace(now, &mut out);
         match event {
             Event::Datagram(datagram) => {
                 let whole = link.receive(&datagram, now, &mut out);
@@ -145,13 +146,12 @@ impl World {
                 link.tick(now, &mut out);
                 let round_trip = link.usual_round_trip();
                 overlay.set_delays(lattice_ordering::Delays { sync: SYNC, round_trip });
-                overlay.set_thin_line(link.thin_line_rate());
+                overlay.set_line(link.thin_line_rate(), link.loss());
                 overlay.tick(now);
                 self.schedule(now + TICK, me, Event::Tick);
             }
-            Event::Pace => _ = link.pace(now, &mut out),
+            Event::Pace => {}
             Event::Checked { view } => {
-                link.pace(now, &mut out);
                 if view == overlay.progress().view {
                     overlay.notarize();
                 }
@@ -238,10 +238,12 @@ impl World {
         };
         let Node { overlay, link, .. } = &mut self.nodes[usize::from(me)];
         let is_for_me = to.extract_if(.., |peer| *peer == me).count() > 0;
-        link.send(&to, postcard::to_stdvec(&message).expect("plain data").into(), out);
+        let bytes = Bytes::from(postcard::to_stdvec(&message).expect("plain data"));
+        link.send(&to, bytes.clone(), out);
         if is_for_me {
             overlay.receive(me, message, self.now);
         }
+        self.count(me, |cost| cost.message_bytes_out += to.len() * bytes.len());
     }
 
     fn lie(&mut self, mut message: Message) -> Option<Message> {

@@ -33,7 +33,7 @@ pub struct Spread {
 impl Overlay {
     /// How a proposal of so many bytes would leave this node.
     pub(super) fn shape(&self, bytes: usize) -> Shape {
-        Shape::of(bytes, self.committee.seats().count(), self.line)
+        Shape::of(bytes, self.committee.seats().count(), self.line, self.loss)
     }
 
     /// The longest body that would reach all in time, over lines like this node's.

@@ -89,11 +89,11 @@ fn a_route_reaches_each_of_its_audience_once() {
 fn no_proposal_keeps_an_ordinary_line_busy_for_a_tenth_of_a_second_with_one_piece() {
     for validators in [4, 9, 40, 150, 900, 1023, 2000] {
         for bytes in (0..=MAX_PROPOSAL_BYTES).step_by(997) {
-            let shape = Shape::of(bytes, validators, ORDINARY_LINE);
+            let shape = Shape::of(bytes, validators, ORDINARY_LINE, 0.0);
             assert!(shape.piece_bytes * shape.width < 1_250_000, "{shape:?}");
             assert!(shape.piece_bytes < 500_000, "the link takes no {shape:?}");
             assert!(shape.time_on(ORDINARY_LINE) < Duration::from_millis(400), "{shape:?}");
-            assert!(Shape::of(bytes, validators, 1e6).piece_bytes < 500_000);
+            assert!(Shape::of(bytes, validators, 1e6, 0.3).piece_bytes < 500_000);
         }
     }
 }
