@@ -16,6 +16,15 @@ pub const MAX_BODY_BYTES: usize = 768 << 10;
 const LONGEST_ENTRY_BYTES: usize = 147;
 /// The most petitions, the beacon and the skipped validators.
 const MOST_OTHER_BYTES: usize = 32 << 10;
+/// A signed report, about.
+const USUAL_ENTRY_BYTES: usize = 120;
+/// What a leader may log however thin its line is.
+const FEWEST_ENTRIES: usize = 32;
+
+/// How many entries a leader takes if the lines have room for so many bytes.
+pub fn entries_in(bytes: usize) -> usize {
+    (bytes / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
+}
 
 pub struct Body {
     encoded_bytes: usize,

@@ -37,7 +37,7 @@ mod timers;
 mod upkeep;
 mod wait;
 
-pub use body::body_bytes;
+pub use body::{body_bytes, entries_in};
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};

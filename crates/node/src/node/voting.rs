@@ -3,7 +3,7 @@
 use super::Node;
 use crate::{
     NodeError,
-    body::Body,
+    body::{Body, entries_in},
     catch_up::Gap,
     chain::{Lineage, State},
     log_time::{Drift, Step},
@@ -15,11 +15,6 @@ use lattice_planner::Selection;
 use lattice_protocol::{Digest, ValidatorId};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
-
-/// A signed report, about.
-const USUAL_ENTRY_BYTES: usize = 120;
-/// What a leader may log however thin its line is.
-const FEWEST_ENTRIES: usize = 32;
 
 /// Whether this node can work out the ledger after a certified batch.
 enum Reach {
@@ -139,7 +134,7 @@ impl Node {
             true => (Vec::new(), 0),
             false => (
                 self.select_petitions(view, parent, now),
-                parent.entry_limit.min(self.entries_that_the_line_carries()),
+                parent.entry_limit.min(entries_in(self.overlay.room_on_the_lines())),
             ),
         };
         let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
@@ -173,10 +168,6 @@ impl Node {
             self.chain.insert(parent.child(view, time_us, Digest::of(&[&bytes]), body, drift));
         tracing::debug!(view, height = state.header.height, entries = entries.len(), "proposing");
         Batch { header: state.header, body: bytes }
-    }
-
-    fn entries_that_the_line_carries(&self) -> usize {
-        (self.overlay.room_on_the_lines() / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
     }
 
     fn time_up_since(&self, parent: &Drift, now: Instant) -> Duration {
