@@ -132,8 +132,14 @@ pub struct Link {
 
 impl Link {
     /// `run` must be random, so that a restarted node's datagrams are not taken for replays.
-    pub fn new(committee: Arc<Committee>, secret: Secret, me: ValidatorId, run: u32) -> Self {
-        let (validators, now) = (committee.rules().validators, Instant::now());
+    pub fn new(
+        committee: Arc<Committee>,
+        secret: Secret,
+        me: ValidatorId,
+        run: u32,
+        now: Instant,
+    ) -> Self {
+        let validators = committee.rules().validators;
         Self {
             origin: Origin::new(committee.history(), me),
             whereabouts: Whereabouts::new(&committee),

@@ -136,7 +136,7 @@ impl Link {
 
     /// Those that answer its checks. If most do not, this node's own line may be dropping them.
     fn possible_witnesses(&self) -> Vec<ValidatorId> {
-        let seats = 0..self.peers.len() as ValidatorId;
+        let seats = self.committee.seats().ids();
         let (silent, mut peers): (Vec<_>, Vec<_>) = seats
             .filter(|&peer| peer != self.origin.sender)
             .partition(|&peer| self.routes.is_silent(peer));

@@ -99,6 +99,13 @@ impl CatchUp {
         self.anchor.as_ref()
     }
 
+    /// Whether it needs a snapshot, or holds many newer batches than it has been able to execute.
+    pub fn is_far_behind(&self, chain: &Chain) -> bool {
+        let is_newer = |batch: &&Batch| batch.header.height > chain.tip().header.height;
+        let waiting = || chain.batches_since_snapshot().filter(is_newer).count() as u64;
+        self.anchor.is_some() || (self.goal.is_some() && waiting() > REPLAYED_HEIGHTS)
+    }
+
     pub fn goal(&self) -> Option<&Quorum> {
         self.goal.as_ref()
     }

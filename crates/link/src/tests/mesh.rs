@@ -75,10 +75,8 @@ impl Mesh {
         let (committee, mut rng) = (committee(size), StdRng::seed_from_u64(seed));
         let now = Instant::now();
         let start = |me| Link {
-            started: now,
-            now,
             routes: Routes::new(me, size, rng.random(), now),
-            ..Link::new(committee.clone(), secret(me), me, rng.random())
+            ..Link::new(committee.clone(), secret(me), me, rng.random(), now)
         };
         Self {
             links: (0..size).map(start).collect(),

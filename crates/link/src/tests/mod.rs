@@ -47,7 +47,7 @@ fn unpaced(link: Link) -> Link {
 }
 
 fn start(me: ValidatorId, run: u32) -> Link {
-    unpaced(Link::new(committee(4), secret(me), me, run))
+    unpaced(Link::new(committee(4), secret(me), me, run, Instant::now()))
 }
 
 /// Validator 0, and two whose runs it has proven.
@@ -237,7 +237,7 @@ fn a_relay_serves_each_origin_from_its_own_allowance_and_cannot_alter_or_repeat(
 
 #[test]
 fn liars_who_draw_answers_through_a_relay_leave_room_there_for_others() {
-    let mut us = unpaced(Link::new(committee(31), secret(0), 0, 0));
+    let mut us = unpaced(Link::new(committee(31), secret(0), 0, 0, Instant::now()));
     let mut drawn = 0;
     for liar in 21..31 {
         drawn += (0..RELAY_ALLOWANCE).flat_map(|_| send_through(&mut us, 1, liar)).count();
@@ -333,7 +333,7 @@ fn a_stranger_is_refused_and_both_sides_learn_why() {
     let newer = PROTOCOL_VERSION + 1;
     let [mut us, mut other_version, _] = links();
     other_version.origin.version = newer;
-    let other_genesis = Link::new(committee(5), secret(1), 1, 0);
+    let other_genesis = Link::new(committee(5), secret(1), 1, 0, Instant::now());
     let mut now = Instant::now();
     for (mut stranger, why) in [(other_version, "another release"), (other_genesis, "genesis")] {
         let hellos: Datagrams = (0..50).flat_map(|_| send(&mut stranger, "hello")).collect();

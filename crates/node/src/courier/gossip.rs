@@ -3,7 +3,8 @@
 //! The link's detours end at the border of an era, and no one knows a way across it. So everyone
 //! who gets such a call gives it to its addressee, and to some others. The answer comes directly.
 
-use crate::timers::{CALLS_SPREAD_APART, SECOND};
+use crate::timers::CALLS_SPREAD_APART;
+use lattice_link::{Limit, Limiter};
 use lattice_protocol::ValidatorId;
 use rand::{rngs::StdRng, seq::index::sample};
 use std::collections::VecDeque;
@@ -13,13 +14,15 @@ use tokio::time::Instant;
 const FAN_OUT: usize = 32;
 /// Anyone can start one, so this bounds what they cost.
 const MOST_PASSED_A_SECOND: usize = 8;
+const PASSED: Limit = Limit::per_second(MOST_PASSED_A_SECOND as u32);
 const REMEMBERED: usize = 16 * MOST_PASSED_A_SECOND;
 
 #[derive(Default)]
 pub struct Gossip {
     started: Option<Instant>,
-    /// The nonces of those that were passed on, and when, the latest first.
-    passed: VecDeque<(u64, Instant)>,
+    /// The nonces of those that were passed on, the latest first.
+    passed: VecDeque<u64>,
+    passing: Limiter,
 }
 
 impl Gossip {
@@ -30,12 +33,10 @@ impl Gossip {
     }
 
     pub fn may_pass_on(&mut self, nonce: u64, now: Instant) -> bool {
-        let is_busy =
-            self.passed.get(MOST_PASSED_A_SECOND - 1).is_some_and(|&(_, at)| now - at < SECOND);
-        let may = !is_busy && self.passed.iter().all(|&(seen, _)| seen != nonce);
+        let may = !self.passed.contains(&nonce) && self.passing.admit(1, PASSED, now);
         if may {
             self.passed.truncate(REMEMBERED - 1);
-            self.passed.push_front((nonce, now));
+            self.passed.push_front(nonce);
         }
         may
     }
@@ -52,6 +53,7 @@ pub fn listeners(validators: u16, rng: &mut StdRng) -> Vec<ValidatorId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timers::SECOND;
 
     #[test]
     fn a_call_is_passed_on_once_and_a_flood_of_them_only_so_fast() {

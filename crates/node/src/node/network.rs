@@ -27,7 +27,7 @@ const MOST_READS: usize = 1024;
 
 /// Whether the node's era is the network's, as far as it can tell.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum EraStatus {
     Current,
     /// Its log stands still, which may be because its era has ended.
     Stranded,
@@ -135,21 +135,21 @@ impl Network {
         self.socket.send_errors()
     }
 
-    pub fn tick(&mut self, standing: Standing, now: Instant) {
+    pub fn tick(&mut self, era_status: EraStatus, now: Instant) {
         self.link.tick(now, self.socket.as_mut());
-        self.compare_eras(standing, now);
+        self.compare_eras(era_status, now);
     }
 
     /// Calls the peers that may be in another era: those whose datagrams do not open, and those that
     /// are silent.
-    pub fn compare_eras(&mut self, standing: Standing, now: Instant) {
+    pub fn compare_eras(&mut self, era_status: EraStatus, now: Instant) {
         let Self { link, courier, socket, .. } = self;
         let strangers = link.take_unreadable();
-        if standing == Standing::Stranded {
+        if era_status == EraStatus::Stranded {
             courier.call_through_others(&strangers, now, socket.as_mut());
         }
         strangers.iter().for_each(|&peer| courier.call(peer, now, socket.as_mut()));
-        let is_urgent = standing != Standing::Current || !strangers.is_empty();
+        let is_urgent = era_status != EraStatus::Current || !strangers.is_empty();
         let is_silent = |peer| (is_urgent || link.is_lost(peer)) && !link.shares_era(peer, now);
         courier.call_the_silent(is_silent, is_urgent, now, socket.as_mut());
     }

@@ -2,12 +2,12 @@ use super::{SECOND, empty_chain, grow};
 use crate::{
     Fetch, Fetched, Item, Message, Piece,
     catch_up::{CatchUp, Gap, PIECE_BYTES, Uploads, check_batches, check_page},
-    chain::{Lineage, SNAPSHOT_HEIGHTS, Snapshot},
+    chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
 use lattice_link::DATAGRAM_BYTES;
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, Batch, Quorum};
 use lattice_protocol::{Certificate, Digest, Header, HexBytes, Verdict};
-use lattice_store::{Archive, MemoryDisk};
+use lattice_store::{Archive, Lack, MemoryDisk};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -31,6 +31,45 @@ fn batches_are_taken_only_if_they_continue_the_chain() {
         behind.hold(batch, Instant::now());
     }
     assert!(matches!(behind.lineage(newest), Lineage::Whole(way) if way.len() == 5));
+}
+
+/// A node that holds 40 batches, but for those of the `lost` heights, and has planned to get the rest.
+fn lacking(lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
+    let (mut ahead, mut behind) = (empty_chain(), empty_chain());
+    let batches = (0..40).map(|_| grow(&mut ahead));
+    let is_held = |batch: &Batch| !lost.contains(&batch.header.height);
+    batches.filter(is_held).for_each(|batch| _ = behind.hold(batch, now));
+    let Lineage::Broken { missing, anchor } = behind.lineage(ahead.settled().digest) else {
+        panic!("nothing lacks");
+    };
+    let mut laggard = CatchUp::new(0, 4, [0; 32], now);
+    let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
+    let ballot = Ballot::notarize(&ahead.settled().header, 0);
+    laggard.set_goal(Some(Quorum { ballot, certificate }));
+    laggard.plan(Some(Gap { missing, anchor }), &behind, 0, now);
+    (laggard, behind)
+}
+
+#[test]
+fn only_the_batches_that_lack_are_fetched_and_old_verdicts_wait_for_them() {
+    let now = Instant::now();
+    let (mut laggard, _) = lacking(30..32, now);
+    let hole = Lack { sequences: 0..9, tree_size: 9, root: Digest::default() };
+    laggard.plan_history(Some(hole), now);
+    let items = Vec::from_iter(laggard.requests(None, now).into_iter().map(|(_, it)| it.item));
+    assert!(matches!(items[..], [Item::Batches { above: 29, .. }]), "{items:?}");
+}
+
+#[test]
+fn a_node_knows_that_it_is_far_behind_before_it_needs_a_snapshot() {
+    let (laggard, mut chain) = lacking(30..32, Instant::now());
+    assert!(laggard.is_far_behind(&chain));
+    let last_linked = chain.batches_since_snapshot().find(|batch| batch.header.height == 29);
+    let Lineage::Whole(way) = chain.lineage(last_linked.unwrap().header.digest()) else {
+        panic!("an early batch lacks");
+    };
+    chain.execute_lineage(&way).unwrap();
+    assert!(!laggard.is_far_behind(&chain), "it is only eleven heights behind");
 }
 
 #[test]
