@@ -27,7 +27,8 @@ async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
     let message = lattice_node::Message::Ordering(Message::Quorum(Quorum { ballot, certificate }));
     let address = committee.genesis().validators[3].address.parse().unwrap();
     let mut socket = UdpSocket::bind(address, committee.genesis()).unwrap();
-    Link::new(committee, secret(folder, 3), 3, 1).send(&[to], message.encode(), &mut socket);
+    let mut link = Link::new(committee, secret(folder, 3), 3, 1, tokio::time::Instant::now());
+    link.send(&[to], message.encode(), &mut socket);
     // A new socket sends once it is polled. The nodes keep calling on validator 3.
     poll_fn(|context| socket.poll_receive(context, &mut |_, _| {})).await.unwrap();
 }

@@ -31,7 +31,8 @@ pub fn check_durable(
     let peer = (signer + 1) % keys.validators();
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
-    let mut link = Link::new(committee.clone(), keys.holder(&committee, peer), peer, 0);
+    let (secret, now) = (keys.holder(&committee, peer), tokio::time::Instant::now());
+    let mut link = Link::new(committee.clone(), secret, peer, 0, now);
     link.send(&[signer], message.encode(), &mut socket);
     for (_, _, datagram) in cable.outgoing.try_iter() {
         process.cable.incoming.try_send((Site::First.of(peer), datagram))?;

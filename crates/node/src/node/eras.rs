@@ -1,6 +1,6 @@
 //! Ending one era and entering the next (`docs/ordering.md`).
 
-use super::{Node, network::Standing, parts::Seat};
+use super::{Node, network::EraStatus, parts::Seat};
 use crate::{
     NodeError, Wait,
     chain::State,
@@ -80,7 +80,7 @@ impl Node {
     }
 
     /// A node whose disk has gone back must not go on in an era that has ended.
-    pub(super) fn listen_across_eras(&mut self, standing: Standing, now: Instant) {
+    pub(super) fn listen_across_eras(&mut self, status: EraStatus, now: Instant) {
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
@@ -92,7 +92,7 @@ impl Node {
             self.overlay.listen_anew();
         }
         let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
-        self.network.courier.heed_locks(is_joining || standing != Standing::Current);
+        self.network.courier.heed_locks(is_joining || status != EraStatus::Current);
     }
 
     /// A node that hears of no new batch may be at an address that no peer knows, where only answers
@@ -155,9 +155,9 @@ impl Node {
             if now >= next_tick {
                 next_tick = now + TICK;
                 let is_behind = matches!(wait, Wait::Handovers { .. });
-                let standing = if is_behind { Standing::Stranded } else { Standing::Keyless };
+                let status = if is_behind { EraStatus::Stranded } else { EraStatus::Keyless };
                 self.show_lock();
-                self.network.compare_eras(standing, now);
+                self.network.compare_eras(status, now);
                 // No vote will sync the era's last finalization, and a network may be continued from here.
                 if self.memory.has_unsynced() {
                     self.memory.sync()?;

@@ -41,7 +41,7 @@ use lattice_link::{Link, Socket};
 use lattice_ordering::{Action, Delays, Overlay, Progress, Quorum, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
-use network::{Network, Standing};
+use network::{EraStatus, Network};
 use parts::{Clients, Lane, Leading, Seat};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
@@ -151,7 +151,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     overlay.recall_marks(marks);
     overlay.recall_holds(holds);
     let author = Author::new(me, secret.clone(), *committee.id());
-    let link = Link::new(committee.clone(), secret.clone(), me, rng.random());
+    let link = Link::new(committee.clone(), secret.clone(), me, rng.random(), now);
     let ledger = chain.settled().ledger.clone();
     let (handle, requests) = Handle::new(succession.clone(), me, archive.clone(), ledger);
 
@@ -311,10 +311,10 @@ impl Node {
     fn tick(&mut self, now: Instant) {
         self.clients.handle.call_roll_if_asked(&mut self.network.link, now);
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
-        let standing = if is_stranded { Standing::Stranded } else { Standing::Current };
+        let era_status = if is_stranded { EraStatus::Stranded } else { EraStatus::Current };
         self.show_lock_if_unheard(now);
-        self.network.tick(standing, now);
-        self.listen_across_eras(standing, now);
+        self.network.tick(era_status, now);
+        self.listen_across_eras(era_status, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
         self.overlay.set_delays(Delays { sync, round_trip });

@@ -93,8 +93,10 @@ impl World {
         let most_faulty = rules.faulty();
         let genesis = Genesis::for_test(0, rules, |_| String::new());
         let committee = Arc::new(Committee::new(genesis).expect("4 to 2,000 validators"));
-        let link = |me| Link::new(committee.clone(), Secret::test_validator(0, me), me, me.into());
-        let (links, now) = (Vec::from_iter((0..validators).map(link)), Instant::now());
+        let now = Instant::now();
+        let link =
+            |me| Link::new(committee.clone(), Secret::test_validator(0, me), me, me.into(), now);
+        let links = Vec::from_iter((0..validators).map(link));
         let nodes = (0..).zip(links).map(|(me, link)| Node::joined(&committee, me, link, now));
         let dead = if setting.fault == Some(Fault::Dead) { most_faulty } else { 0 };
         let faulty = (0..validators).sample(&mut rng, dead).into_iter().collect();
