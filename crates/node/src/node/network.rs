@@ -75,7 +75,10 @@ impl Network {
     }
 
     pub fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
-        self.send_with(Priority::Own, to, message);
+        // Any peer can draw thousands of answers a second, and votes must not wait behind them.
+        let is_answer =
+            matches!(message, Message::Ordering(lattice_ordering::Message::Answer { .. }));
+        self.send_with(if is_answer { Priority::Asked } else { Priority::Own }, to, message);
     }
 
     pub fn send_with(&mut self, priority: Priority, to: Vec<ValidatorId>, message: Message) {
