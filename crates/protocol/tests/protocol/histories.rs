@@ -55,14 +55,16 @@ fn later(proof: &Proof, history: &Digest) -> Proof {
 pub fn vectors() -> Value {
     let (verdict, proof) = kept();
     let file = continued(&genesis(4), proof.finality.clone(), 7);
-    let served = |history| {
+    let served_after = |proof: &Proof, history| {
         let mut served = json!(verdict);
-        served["proof"] = json!(later(&proof, history));
+        served["proof"] = json!(later(proof, history));
         served
     };
+    let served = |history| served_after(&proof, history);
     let forked = continued_from_rival_of(&proof, true);
+    let anew = served_after(&later(&proof, forked.id()), forked.history());
     json!({
-        "after_a_fork": { "anchors": forked.genesis().anchors, "verdict": served(forked.history()) },
+        "after_a_fork": { "anchors": forked.genesis().anchors, "verdict": anew },
         "anchors": file.genesis().anchors,
         "history": file.history(),
         "verdict": served(file.history()),
