@@ -36,6 +36,14 @@ impl Ledger {
         counted
     }
 
+    /// G4. The motions that are due at this height wait for the next at which an era can end.
+    pub fn put_off_changes(&mut self, height: u64) {
+        let scheduled = &mut Arc::make_mut(&mut self.governance).scheduled;
+        for passed in scheduled.iter_mut().filter(|passed| passed.height <= height) {
+            passed.height += lattice_protocol::SNAPSHOT_HEIGHTS;
+        }
+    }
+
     /// Keys and addresses are the committee's business.
     fn enact(&mut self, change: &Change) {
         match *change {

@@ -35,6 +35,8 @@ pub struct Body {
     pub skipped: Vec<ValidatorId>,
     /// The leader says that blocks are being turned away.
     pub is_crowded: bool,
+    /// The leader holds finality back, so the era must not end here.
+    pub puts_off_changes: bool,
 }
 
 /// Reports or readings of one block name it once, which saves a third.
@@ -84,6 +86,7 @@ struct Packed {
     /// One bit for each validator.
     skipped: Signers,
     is_crowded: bool,
+    puts_off_changes: bool,
 }
 
 impl Body {
@@ -98,8 +101,15 @@ impl Body {
     ) -> Bytes {
         let beacon = leader.beacon(network, view);
         let (petitions, skipped) = (petitions.to_vec(), skipped.iter().copied().collect());
-        let packed =
-            Packed { beacon, entries: Entries::of(entries), petitions, skipped, is_crowded };
+        let (entries, puts_off_changes) = (Entries::of(entries), false);
+        let packed = Packed { beacon, entries, petitions, skipped, is_crowded, puts_off_changes };
+        postcard::to_stdvec(&packed).expect("entries are plain data").into()
+    }
+
+    /// Takes what [`Self::encode`] has made.
+    pub fn putting_off_changes(bytes: &[u8]) -> Bytes {
+        let packed = postcard::from_bytes(bytes).expect("it is our own");
+        let packed = Packed { puts_off_changes: true, ..packed };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
 
@@ -111,6 +121,7 @@ impl Body {
             petitions,
             skipped,
             is_crowded,
+            puts_off_changes,
         } = postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
@@ -130,6 +141,7 @@ impl Body {
             petitions,
             skipped: skipped.iter().collect(),
             is_crowded,
+            puts_off_changes,
         })
     }
 

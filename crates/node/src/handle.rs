@@ -125,6 +125,8 @@ pub(crate) struct Published {
     pub departure: Option<Departure>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
+    /// From a client, until the node's next tick.
+    pub testimony: Option<crate::courier::Testimony>,
     roll_call_until: Option<Instant>,
     attendance: Option<Attendance>,
 }
@@ -164,6 +166,7 @@ impl Handle {
             departure: None,
             fork: None,
             outdated: None,
+            testimony: None,
             roll_call_until: None,
             attendance: None,
         };

@@ -51,8 +51,6 @@ pub const FORWARDED_UNTIL: Duration = secs(10);
 pub const POOL_WATCHED_EVERY: Duration = ms(25);
 /// Between a leader's repeats of one batch in a stall. Each costs every node its syncs, and four fit a term.
 pub const REPEATS_APART: Duration = ms(500);
-/// Before a proposal, while heights are spread over a hold. Voters give up on a leader after 1.5 s.
-pub const LONGEST_HELD_REST: Duration = ms(1200);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
 pub const LONGEST_FOR_LANE: Duration = secs(1);
 

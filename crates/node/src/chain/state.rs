@@ -139,6 +139,9 @@ impl State {
         if body.is_crowded {
             effects.alarms.extend(ledger.note_crowding());
         }
+        if body.puts_off_changes {
+            ledger.put_off_changes(self.header.height + 1);
+        }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };

@@ -8,7 +8,7 @@ use crate::{
     chain::{Lineage, State},
     log_time::{Drift, Step},
     slack::Slack,
-    timers::{LONGEST_HELD_REST, POOL_WATCHED_EVERY, REPEATS_APART},
+    timers::{POOL_WATCHED_EVERY, REPEATS_APART},
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
@@ -100,7 +100,7 @@ impl Node {
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
-        let rest = self.rest_before_child(parent, now);
+        let rest = self.rest_before_child(parent);
         let due = due.max(self.overlay.view_began() + self.slack.for_stragglers.max(rest));
         if parent.ends_term_before(view, self.overlay.longest_term()) {
             self.overlay.resign(now);
@@ -112,17 +112,10 @@ impl Node {
         }
     }
 
-    /// The least time that a view is to take. An era cannot end in a hold, so the heights that are
-    /// left of it are spread over the hold, or no more work could be logged.
-    fn rest_before_child(&self, parent: &State, now: Instant) -> Duration {
-        let hold_left = self.overlay.hold_left(now);
-        if self.pile().needs_repeat() || (self.ends_era(parent) && hold_left.is_some()) {
-            return REPEATS_APART;
-        }
-        let end = parent.ledger.scheduled().iter().map(|change| change.height).min();
-        let heights_left = end.map(|end| end.saturating_sub(parent.header.height).max(1) as u32);
-        let spread = hold_left.zip(heights_left).map(|(time, heights)| time / heights);
-        spread.unwrap_or_default().min(LONGEST_HELD_REST)
+    /// The least time that a view is to take.
+    fn rest_before_child(&self, parent: &State) -> Duration {
+        let awaits_hold = self.ends_era(parent) && self.overlay.is_holding();
+        if self.pile().needs_repeat() || awaits_hold { REPEATS_APART } else { Duration::ZERO }
     }
 
     fn build(&mut self, view: u64, parent: &State, now: Instant) -> Batch {
@@ -137,6 +130,7 @@ impl Node {
                 parent.entry_limit.min(entries_in(self.overlay.room_on_the_lines())),
             ),
         };
+        let puts_off_changes = self.must_put_off_changes(parent);
         let (pool, committee) = (&mut self.leading.pool, &self.seat.committee);
         let verify = |entries: &[_]| committee.verify_entries(entries);
         let Selection { mut entries, forgers, is_crowded } =
@@ -153,6 +147,7 @@ impl Node {
                 skipped,
                 is_crowded,
             );
+            let bytes = if puts_off_changes { Body::putting_off_changes(&bytes) } else { bytes };
             match Body::decode(&bytes) {
                 Some(body) => break (body, bytes),
                 // The largest network's fullest batch fits only if most of it is reports.
@@ -227,7 +222,7 @@ impl Node {
         let state = Body::decode(body)
             .filter(|body| body.is_rightly_signed(&self.seat.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
-            .filter(|state| state.digest == digest);
+            .filter(|state| state.digest == digest && self.times_changes_well(parent, state, now));
         state.map_or(Check::Invalid, |state| Check::Valid(self.chain.insert(state)))
     }
 }
