@@ -2,8 +2,9 @@
 
 use super::network::Network;
 use crate::{
-    Message,
-    Standing::{self, Doubtful, Intact},
+    Ballot, Claim, Message, SigningRecord,
+    Standing::{self, Doubtful, Intact, Listening},
+    fixtures::{certify, committee},
 };
 use lattice_protocol::ValidatorId;
 
@@ -66,4 +67,40 @@ fn the_silent_are_asked_as_that_time_begins() {
         [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, Doubtful));
         assert!(network.step().iter().any(|sent| matches!(sent, (3, Message::Ask { .. }))));
     }
+}
+
+fn after_a_power_cut(validators: u16) -> Network {
+    let lock = certify(&committee(validators), validators, Ballot::notarize(&<_>::default(), 0));
+    let lock = crate::Quorum { ballot: Ballot { view: 1, ..lock.ballot }, ..lock };
+    Network::starting_among(validators, SigningRecord { voted: 2, lock: Some(lock) }, Claim::Own)
+}
+
+/// Two peers give each of these answers for ten seconds, and are then intact.
+fn seconds_held_after(standings: &[Standing]) -> u64 {
+    let mut network = after_a_power_cut(4);
+    for &standing in standings {
+        [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, standing));
+        (0..200).for_each(|_| _ = network.step());
+    }
+    [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, Intact));
+    network.overlay.hold_left(network.now).expect("the start is cold").as_secs()
+}
+
+#[test]
+fn a_slow_joining_counts_toward_the_hold_only_while_a_quorum_with_their_own_records_is_up() {
+    assert_eq!(seconds_held_after(&[Listening]), 23);
+    assert_eq!(seconds_held_after(&[Doubtful]), 30);
+    assert_eq!(seconds_held_after(&[Listening, Doubtful, Listening]), 23);
+}
+
+#[test]
+fn while_it_listens_it_asks_only_a_few_again_of_those_that_have_answered() {
+    let mut network = after_a_power_cut(100);
+    (1..90).for_each(|peer| answer(&mut network, peer, Listening));
+    let mut asked_in = |steps| {
+        let sent = Vec::from_iter((0..steps).flat_map(|_| network.step()));
+        sent.iter().filter(|sent| matches!(sent, (..90, Message::Ask { .. }))).count()
+    };
+    assert!(asked_in(60) <= 10 * 8);
+    assert!(asked_in(8) >= 89);
 }

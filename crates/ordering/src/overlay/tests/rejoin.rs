@@ -3,7 +3,7 @@
 use super::network::{ME, Network, PEERS, finalize};
 use crate::{
     Action, Answers, Ballot, Claim, Mark, Message, Quorum, SigningRecord,
-    Standing::{self, Doubtful, First, Intact, Own, Sure},
+    Standing::{self, Doubtful, First, Intact, Listening, Own, Sure},
     TERM_VIEWS, Ticket,
     fixtures::{certify, secret, vote},
     term_of,
@@ -109,17 +109,17 @@ fn a_later_signature_counts_against_any_record() {
 
 #[test]
 fn a_node_vouches_for_its_record_only_once_peers_could_have_shown_it_wrong() {
-    for (claim, after_a_quorum, after_all) in [
-        (Claim::Own, Own, Own),
-        (Claim::Trusted, Intact, Intact),
-        (Claim::Inherited, Doubtful, Own),
+    for (claim, at_first, after_a_quorum, after_all) in [
+        (Claim::Own, Listening, Own, Own),
+        (Claim::Trusted, Doubtful, Intact, Intact),
+        (Claim::Inherited, Doubtful, Doubtful, Own),
     ] {
         let mut network = started(claim);
         // It has spent this on its journal, and not on listening.
         network.now += Duration::from_secs(10);
         network.step();
         answer(&mut network, &[(1, Doubtful), (2, Doubtful)]);
-        assert_eq!(told(&mut network).0, Doubtful);
+        assert_eq!(told(&mut network).0, at_first);
         pass_seconds(&mut network, 4);
         assert_eq!(told(&mut network).0, after_a_quorum);
         answer(&mut network, &[(3, Doubtful)]);
@@ -143,7 +143,7 @@ fn a_node_vouches_for_its_record_only_to_a_peer_whose_evidence_it_has_seen() {
     let mut network = started(Claim::Own);
     answer(&mut network, &[(2, Own), (3, Own)]);
     pass_seconds(&mut network, 4);
-    assert_eq!(told(&mut network).0, Doubtful);
+    assert_eq!(told(&mut network).0, Listening);
     answer(&mut network, &[(1, Doubtful)]);
     assert_eq!(told(&mut network).0, Intact);
 }
