@@ -122,12 +122,25 @@ struct World<'a> {
     /// A hunt, with the leaders that it has yet to strike.
     hunt: Option<Fault>,
     backs_up_era_end: bool,
+    crashes_at_era_end: Option<Crash>,
+    is_patient: bool,
     summary: Summary,
 }
 
 /// The error names the time, the machine and the check that failed.
 pub fn run(plan: &Plan) -> Result<Summary> {
-    let mut world = World::new(plan);
+    play_and_check(World::new(plan))
+}
+
+/// As [`run`], but a minute without any verdict is only late if all come after it. So a test that
+/// expects lateness still fails on a halt.
+#[cfg(test)]
+pub(crate) fn run_patiently(plan: &Plan) -> Result<Summary> {
+    play_and_check(World { is_patient: true, ..World::new(plan) })
+}
+
+fn play_and_check(mut world: World) -> Result<Summary> {
+    let plan = world.plan;
     let played = world.play().with_context(|| format!("at {} ms", world.now));
     check_verdicts(plan, &world.load.script, &world.clients.made, &world.history)?;
     let summary = played?;
@@ -167,6 +180,8 @@ impl<'a> World<'a> {
             healed: plan.healed.clone(),
             hunt: None,
             backs_up_era_end: false,
+            crashes_at_era_end: None,
+            is_patient: false,
             summary: Summary::default(),
         }
     }
@@ -253,6 +268,7 @@ impl<'a> World<'a> {
             Fault::Relocate(machine) => self.machines[machine].site = Site::Moved,
             Fault::Trust(machine) => self.machines[machine].trust()?,
             Fault::BackupsAsEraEnds => self.backs_up_era_end = true,
+            Fault::CrashesAsEraEnds(crash) => self.crashes_at_era_end = Some(crash),
             Fault::GiveUp(ref members) => return self.give_up(members),
             Fault::Adopt(machine) => return self.adopt(machine),
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),

@@ -12,8 +12,10 @@ mod intake;
 mod letter;
 mod locks;
 mod parts;
+mod testimony;
 
 pub use letter::{Sender, Token};
+pub use testimony::Testimony;
 
 use crate::{budget::Budget, leavers::Word, peer::Peer};
 use calling::Calls;

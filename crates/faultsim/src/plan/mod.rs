@@ -143,6 +143,9 @@ pub enum Fault {
     /// Each machine is backed up at the last moment before it learns that the first era is over.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     BackupsAsEraEnds,
+    /// This is on its way for all, once one has settled the height before an era's last.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    CrashesAsEraEnds(Crash),
     /// Its next start finds only these keys, until all machines are recalled.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Keys(usize, KeyFiles),

@@ -41,6 +41,10 @@ impl World<'_> {
         if let Some(index) = self.machines.iter().position(|machine| self.is_relieved(machine)) {
             self.hand_over(index);
         }
+        let is_ending = |_: &mut _| self.machines.iter().any(|it| ending_era(it).is_some());
+        if let Some(crash) = self.crashes_at_era_end.take_if(is_ending) {
+            self.machines.iter_mut().for_each(|machine| machine.doom(crash, self.now));
+        }
         if self.backs_up_era_end {
             let is_ending = |it: &&mut Machine| ending_era(it).is_some();
             self.machines.iter_mut().filter(is_ending).for_each(Machine::back_up);

@@ -96,6 +96,20 @@ impl Intake {
         }
     }
 
+    /// Takes a line of them whose certificates are true, if it begins with the next and is of this history.
+    pub fn take_checked(&mut self, handovers: Vec<Handover>) {
+        for handover in handovers {
+            if handover.era() != self.era() || is_ruled_out(self.known.first(), &handover) {
+                return;
+            }
+            (self.unchecked, self.partial) = (None, None);
+            if self.is_passed_by(&handover) {
+                return;
+            }
+            self.add(handover);
+        }
+    }
+
     /// The era and the part to ask `peer` for. Only their own sender is asked to go on from unchecked ones.
     pub fn wanted_of(&self, peer: Peer) -> (u64, u32) {
         let next_part = self.partial.as_ref().map_or(0, |it| 1 + it.handover.changes.len() as u32);

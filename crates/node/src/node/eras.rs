@@ -18,10 +18,29 @@ fn finalization_of(handover: &Handover) -> Quorum {
     Quorum { ballot, certificate: handover.certificate.clone() }
 }
 
+fn are_changes_due_after(parent: &State) -> bool {
+    parent.ledger.scheduled().first().is_some_and(|first| first.height == parent.header.height + 1)
+}
+
 impl Node {
     /// Whether it is the last that this committee may certify. It is proposed again until it is final.
     pub(super) fn ends_era(&self, state: &State) -> bool {
         state.ledger.handover().is_some() && era_of(state.header.view) == self.seat.committee.era()
+    }
+
+    /// The next era begins only once this one's last batch is final. If that batch came in a hold, no
+    /// more work could be logged until the hold's end (`docs/recovery.md`, rule H6).
+    pub(super) fn must_put_off_changes(&self, parent: &State) -> bool {
+        are_changes_due_after(parent) && self.overlay.is_holding()
+    }
+
+    /// A leader may put them off only while this node, too, sees nothing become final.
+    pub(super) fn times_changes_well(&self, parent: &State, child: &State, now: Instant) -> bool {
+        let is_stalled = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
+        match child.ledger.handover() {
+            Some(_) => !self.must_put_off_changes(parent),
+            None => !are_changes_due_after(parent) || self.overlay.is_holding() || is_stalled,
+        }
     }
 
     /// What the next batch builds on while this node knows of no notarization.
@@ -81,6 +100,7 @@ impl Node {
 
     /// A node whose disk has gone back must not go on in an era that has ended.
     pub(super) fn listen_across_eras(&mut self, status: EraStatus, now: Instant) {
+        self.hear_clients();
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
             self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
@@ -93,6 +113,11 @@ impl Node {
         }
         let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
         self.network.courier.heed_locks(is_joining || status != EraStatus::Current);
+    }
+
+    fn hear_clients(&mut self) {
+        let testimony = self.clients.handle.published().testimony.take();
+        testimony.into_iter().for_each(|testimony| self.network.courier.hear(testimony));
     }
 
     /// A node that hears of no new batch may be at an address that no peer knows, where only answers
@@ -156,6 +181,7 @@ impl Node {
                 next_tick = now + TICK;
                 let is_behind = matches!(wait, Wait::Handovers { .. });
                 let status = if is_behind { EraStatus::Stranded } else { EraStatus::Keyless };
+                self.hear_clients();
                 self.show_lock();
                 self.network.compare_eras(status, now);
                 // No vote will sync the era's last finalization, and a network may be continued from here.
