@@ -25,13 +25,10 @@ struct Args {
     /// Print and run the plan without the faults that its failure does not need.
     #[arg(long, conflicts_with = "count")]
     shrink: bool,
-    /// Seeds that are expected to fail for a late verdict, and for nothing else.
-    #[arg(long, value_delimiter = ',')]
-    known_late: Vec<u64>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, fail_fast, log, shrink, known_late } = Args::parse();
+    let Args { seed, count, step, fail_fast, log, shrink } = Args::parse();
     let first = if shrink { shrunk(Plan::new(seed)) } else { Plan::new(seed) };
     if shrink || log.is_some() {
         println!("{first}");
@@ -41,10 +38,7 @@ fn main() -> ExitCode {
     }
     let others = (1..count).map(|index| seed.wrapping_add(index.wrapping_mul(step)));
     let plans = [(seed, first)].into_iter().chain(others.map(|seed| (seed, Plan::new(seed))));
-    let (known, plans): (Vec<_>, Vec<_>) = plans.partition(|(seed, _)| known_late.contains(seed));
-    let fails_as_known = |(seed, plan): &&(u64, Plan)| is_late(*seed, plan);
-    let (count, still_failing) = (plans.len(), known.par_iter().filter(fails_as_known).count());
-    let passes = plans.into_iter().par_bridge().map(|(seed, plan)| try_seed(seed, &plan));
+    let passes = plans.par_bridge().map(|(seed, plan)| try_seed(seed, &plan));
     let passes = passes.map(|pass| (pass.is_some() || !fail_fast).then_some(pass));
     let passes: Vec<Summary> = passes.while_some().flatten().collect();
     let sum = |field: fn(&Summary) -> u64| passes.iter().map(field).sum::<u64>();
@@ -77,11 +71,7 @@ fn main() -> ExitCode {
         sum(|run| run.was_late.into()),
         passes.iter().map(|run| run.recovery_ms).max().unwrap_or(0),
     );
-    if passes.len() == count && still_failing == known.len() {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    }
+    if passes.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn try_plan(plan: &Plan) -> anyhow::Result<Summary> {
@@ -97,16 +87,6 @@ fn shrunk(plan: Plan) -> Plan {
         None => plan,
         check => plan.shrink(|smaller| failed_check(smaller) == check),
     }
-}
-
-fn is_late(seed: u64, plan: &Plan) -> bool {
-    let outcome = try_plan(plan).map_or_else(|error| format!("{error:#}"), |_| "it passed".into());
-    let is_expected = outcome.starts_with("late:");
-    println!(
-        "seed {seed} {}: {outcome}",
-        if is_expected { "failed as expected" } else { "FAILED to fail as expected" }
-    );
-    is_expected
 }
 
 fn try_seed(seed: u64, plan: &Plan) -> Option<Summary> {

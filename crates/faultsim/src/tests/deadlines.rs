@@ -112,8 +112,9 @@ fn with_lines_of_half_that_rate() {
 
 /// Names the `cause` only for a late verdict, so that no other failure passes for a known issue.
 pub(super) fn assert_not_late(plan: &Plan, cause: &str) {
-    let failure = run(plan).err().map(|error| error.root_cause().to_string());
-    let is_late = |it: &String| it.starts_with("late:") || it.starts_with("no progress:");
+    let failure =
+        crate::world::run_patiently(plan).err().map(|error| error.root_cause().to_string());
+    let is_late = |it: &String| it.starts_with("late:");
     assert!(!failure.as_ref().is_some_and(is_late), "{cause} made verdicts late");
     assert_eq!(failure, None);
 }

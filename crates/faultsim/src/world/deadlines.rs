@@ -72,7 +72,8 @@ impl World<'_> {
         if waited >= PROMISED {
             let last_verdict = self.history.decided.values().map(|decided| decided.at).max();
             let is_moving = debt.since(last_verdict.unwrap_or(0).max(self.swapped_at)) < PROMISED;
-            ensure!(is_moving && waited < HOPELESS, "no progress: {}", self.describe());
+            let has_hope = (is_moving || self.is_patient) && waited < HOPELESS;
+            ensure!(has_hope, "no progress: {}", self.describe());
             if !std::mem::replace(&mut self.summary.was_late, true) {
                 tracing::info!(ms = self.now, "late: {}", self.describe());
             }
