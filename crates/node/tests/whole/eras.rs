@@ -502,7 +502,7 @@ impl Usurper {
         let parent = self.batches.iter().find(|batch| batch.is(&certified.header))?;
         (proposal.leader() == self.me && parent.header.height == self.above).then_some(())?;
         let view = proposal.ballot().view;
-        let no_entries = (secret.beacon(&self.network, view), [0u8; 6]);
+        let no_entries = (secret.beacon(&self.network, view), [0u8; 7]);
         let body: bytes::Bytes = postcard::to_stdvec(&no_entries).unwrap().into();
         let header = Header {
             height: self.above + 1,
@@ -592,6 +592,47 @@ async fn voters_take_no_child_of_an_eras_last_batch_and_no_repeat_of_any_other()
         assert_eq!(voted.lock().unwrap().contains(&swapped), is_taken, "{above} {repeats}");
         assert_eq!(cluster.era(0), 1);
     }
+}
+
+/// Makes its node take any start for a cold one. It notes whether the node proposes height 64.
+struct Gloomy(ValidatorId, Arc<Mutex<bool>>);
+
+impl Tap for Gloomy {
+    fn inbound(&mut self, _: ValidatorId, mut message: Message) -> Option<Message> {
+        if let Message::Ordering(ordering::Message::Answer { standing, .. }) = &mut message {
+            *standing = ordering::Standing::Intact;
+        }
+        Some(message)
+    }
+
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        if let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message {
+            *self.1.lock().unwrap() |=
+                proposal.leader() == self.0 && proposal.batch.header.height == 64;
+        }
+        vec![(to, message)]
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_leader_can_put_a_change_off_while_heights_become_final() {
+    let has_tried = Arc::<Mutex<bool>>::default();
+    for me in 0..4 {
+        let mut cluster = Cluster::started(1);
+        cluster.produce(1).await;
+        cluster.kill(me.into());
+        cluster.start(me.into(), Some(Box::new(Gloomy(me, has_tried.clone()))));
+        let mover = (me + 1) % 4;
+        let change = Change::Address { validator: mover, address: "moved:1".into() };
+        cluster.propose(mover, vec![change]).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.node(0).succession().last().unwrap().header.height, 64);
+    }
+    assert!(*has_tried.lock().unwrap());
 }
 
 /// Keeps a machine's disks as they were when it last voted to finalize.
