@@ -4,8 +4,9 @@ use super::load;
 use crate::{files, output::Output, remote::parse_url};
 use anyhow::{Context, ensure};
 use lattice_api::{client::Client, wire::Status};
-use lattice_protocol::{Anchor, Committee, Digest, Genesis};
-use lattice_store::FolderView;
+use lattice_node::{Node, Wait, anchor_in};
+use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId};
+use lattice_store::{Disk, FolderView};
 use serde::Serialize;
 use std::{
     fmt,
@@ -50,7 +51,7 @@ struct Holding {
     #[serde(flatten)]
     reach: Option<Reach>,
     #[serde(skip)]
-    has_seen_fork: bool,
+    status: Option<Status>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -66,6 +67,8 @@ struct Continued<'a> {
     history: Digest,
     quorum: usize,
     kept: Reach,
+    /// Those of them that the folder lacks, unless a node that was asked has all.
+    missing_verdicts: u64,
     forked: bool,
     nodes: Vec<Holding>,
 }
@@ -79,34 +82,74 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         data.display()
     );
     let genesis = load(old)?;
-    let anchor = newest_in(data, &genesis)?;
+    let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
+    ensure!(folder.is_a_node_s(), "no node has run in {name}");
+    let nodes = holdings(&args.ask, &genesis)?;
+    let statuses = Vec::from_iter(nodes.iter().filter_map(|it| it.status.as_ref()));
+    let anchor = newest_in(&folder, data, &genesis, have_some_strayed(&statuses))?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());
     let kept = Reach { height: last.height, verdicts: last.verdict_count };
-    let nodes = holdings(&args.ask, &genesis)?;
-    let doubts = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
-    let doubts = Vec::from_iter(doubts.map(|holding| format!("\n  {holding}")));
+    let is_whole = |it: &&Status| it.height >= final_height && it.holds_all_verdicts();
+    let missing_verdicts = match statuses.iter().any(is_whole) {
+        true => 0,
+        false => Node::verdicts_lacking(&genesis, folder.clone())?,
+    };
+    let ahead = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
+    let mut doubts = Vec::from_iter(ahead.map(Holding::to_string));
+    doubts.extend(better_witness(&folder, &statuses).map(|validator| {
+        format!("nodes have strayed, and validator {validator} may hold what they have forgotten")
+    }));
+    doubts.extend((missing_verdicts > 0).then(|| {
+        format!("it lacks {missing_verdicts} verdicts, and no node that was asked has them all")
+    }));
     ensure!(
         args.accept_loss || doubts.is_empty(),
-        "{} is final up to height {final_height}, and others may hold more:{}\nNothing was written. Use the folder that \
+        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. Use the folder that \
          reaches furthest, or confirm with --accept-loss",
-        data.display(),
-        doubts.concat()
+        doubts.join("\n  ")
     );
-    let forked = args.forked || anchor.forked || nodes.iter().any(|it| it.has_seen_fork);
+    let forked = args.forked || anchor.forked || statuses.iter().any(|it| it.fork.is_some());
     let anchor = Anchor { forked, ..anchor };
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
     files::create_json(out, 0o644, continued.genesis())?;
     let (network, history, quorum) =
         (*continued.id(), *continued.history(), continued.rules().quorum());
-    output.print(&Continued { file: out, network, history, quorum, kept, forked, nodes })?;
+    output.print(&Continued {
+        file: out,
+        network,
+        history,
+        quorum,
+        kept,
+        missing_verdicts,
+        forked,
+        nodes,
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn newest_in(data: &Path, genesis: &Committee) -> anyhow::Result<Anchor> {
-    let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
-    ensure!(folder.is_a_node_s(), "no node has run in {name}");
-    let anchor = lattice_node::anchor_in(genesis, folder, rand::random());
+fn have_some_strayed(nodes: &[&Status]) -> bool {
+    nodes.iter().any(|it| it.wait == Some(Wait::Strayed))
+}
+
+/// Beside nodes that have strayed, a witness cannot join. Its batches may have been final, though its
+/// height is no greater than theirs.
+fn better_witness(folder: &FolderView, nodes: &[&Status]) -> Option<ValidatorId> {
+    let waiting = nodes.iter().filter(|it| matches!(it.wait, Some(Wait::Intact { .. })));
+    let (mut witnesses, own) = (waiting.map(|it| it.validator), folder.label());
+    let is_own = |validator| own.is_some_and(|own| own.validator == validator);
+    let is_needed = have_some_strayed(nodes) && !witnesses.clone().any(is_own);
+    witnesses.next().filter(|_| is_needed)
+}
+
+fn newest_in(
+    folder: &Arc<FolderView>,
+    data: &Path,
+    genesis: &Committee,
+    have_peers_strayed: bool,
+) -> anyhow::Result<Anchor> {
+    let name = data.display();
+    let anchor = anchor_in(genesis, folder.clone(), have_peers_strayed, rand::random());
     anchor.with_context(|| format!("cannot go on from {name}"))?.with_context(|| {
         format!(
             "{name} holds no final height. If no folder does, there is nothing to continue: make a \
@@ -119,14 +162,13 @@ fn holdings(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Vec<Holding>> 
     let ask = async |node: &Url| {
         let client = Client::new(node.as_str());
         let status = tokio::time::timeout(NODE_AWAITED_FOR, client.status()).await;
-        let (reach, has_seen_fork) = match status.ok().and_then(Result::ok) {
-            Some(Status { network, height, verdict_count, fork, .. }) => {
-                ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
-                (Some(Reach { height, verdicts: verdict_count }), fork.is_some())
-            }
-            None => (None, false),
-        };
-        Ok(Holding { node: client.url().to_owned(), reach, has_seen_fork })
+        let status = status.ok().and_then(Result::ok);
+        if let Some(Status { network, .. }) = status {
+            ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
+        }
+        let reach =
+            status.as_ref().map(|it| Reach { height: it.height, verdicts: it.verdict_count });
+        Ok(Holding { node: client.url().to_owned(), reach, status })
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(futures::future::try_join_all(nodes.iter().map(ask)))
@@ -140,7 +182,9 @@ impl fmt::Display for Reach {
 
 impl fmt::Display for Holding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_whole = self.status.as_ref().is_some_and(Status::holds_all_verdicts);
         match self.reach {
+            Some(reach) if !is_whole => write!(f, "{} has {reach}, but lacks some", self.node),
             Some(reach) => write!(f, "{} has {reach}", self.node),
             None => write!(f, "{} does not answer", self.node),
         }
@@ -153,6 +197,12 @@ impl fmt::Display for Continued<'_> {
         writeln!(f, "network  {}", self.network)?;
         writeln!(f, "history  {}", self.history)?;
         writeln!(f, "keeps    {}; any later verdict is given up", self.kept)?;
+        if let missing @ 1.. = self.missing_verdicts {
+            writeln!(
+                f,
+                "lacks    {missing} of them, which no one can serve until a folder has them"
+            )?;
+        }
         if self.forked {
             writeln!(f, "forked   so earlier proofs are refused; clients must fetch theirs again")?;
         }

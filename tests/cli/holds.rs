@@ -137,3 +137,58 @@ async fn a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs() {
         homes.folder.says(&format!("verify rival.json --genesis next{nth}"), 1, "from a fork");
     }
 }
+
+#[tokio::test]
+async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_for_its_own() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do mv $n old$n; cp -a old$n $n; done");
+    (0..3).for_each(|node| homes.trust(node));
+    homes.start(3);
+    await_hold(&homes, 30).await;
+    let submit = "submit --key p.key --slot 2 --units 9 --no-wait";
+    homes.folder.run(&format!("{submit} --node {}", homes.address(0)), 0);
+    await_hold(&homes, 20).await;
+    homes.kill(3);
+    homes.until(0, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    let served = homes.client(0).verdict(0, 2).await.unwrap().unwrap().verdict;
+    (0..3).for_each(|node| homes.kill(node));
+
+    homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
+    (0..3).for_each(|node| homes.start(node));
+    await_hold(&homes, 10).await;
+    homes.start(3);
+    homes
+        .until(3, async |api| Some(matches!(api.status().await.ok()?.wait?, Wait::Intact { .. })))
+        .await;
+    let all = [0, 1, 2, 3].map(|node| homes.address(node).to_string()).join(" ");
+    let continued = format!("genesis --continue genesis.json --out next.json --ask {all}");
+    homes.folder.says(&format!("{continued} --data 0/data"), 2, "validator 3 may hold");
+    homes.folder.says(&format!("{continued} --data 3/data"), 0, "with 2 verdicts;");
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("mv next.json genesis.json");
+    (0..4).for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start(node));
+    homes.decide(3).await;
+    assert_eq!(homes.client(0).verdict(0, 2).await.unwrap().unwrap().verdict, served);
+}
+
+#[tokio::test]
+async fn no_network_is_continued_unawares_from_a_folder_that_has_lost_verdicts() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 16;
+    homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+    homes.kill(0);
+    homes.decide(2).await;
+    homes.shell(": > 0/data/verdicts");
+    let continued = "genesis --continue genesis.json --data 0/data --out";
+    homes.folder.run(&format!("{continued} beside --ask {}", homes.address(1)), 0);
+    (1..4).for_each(|node| homes.kill(node));
+    homes.start(0);
+    homes.until(0, async |api| Some(api.status().await.is_ok())).await;
+    let alone = format!("{continued} alone --ask {}", homes.address(0));
+    homes.folder.says(&alone, 2, "it lacks 1 verdicts");
+    homes.folder.says(&format!("{alone} --accept-loss"), 0, "lacks    1 of them");
+}

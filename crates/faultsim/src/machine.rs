@@ -192,7 +192,7 @@ impl Machine {
     }
 
     pub fn anchor(&self, salt: [u8; 32]) -> Result<Option<Anchor>, NodeError> {
-        lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), salt)
+        lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), false, salt)
     }
 
     /// Not while its folder names no seat for its key.

@@ -3,55 +3,15 @@
 //! Each stored certificate names the id that it was signed under. So a folder needs no conversion
 //! when history is given up, and no crash can leave one half converted.
 
+mod anchoring;
+
+pub use anchoring::anchor_in;
+
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{
-    Anchor, Committee, Digest, Handover, Header, HexBytes, Notarized, VoteKind, era_of,
-};
+use lattice_protocol::{Committee, Digest, Handover, Header, VoteKind};
 use lattice_store::{Disk, Journaled, Known, Note, StoredSuccession};
 use std::{collections::BTreeMap, sync::Arc};
-
-/// The anchor that would go on from a data folder, if it has any final height. It writes nothing.
-pub fn anchor_in(
-    genesis: &Committee,
-    disk: Arc<dyn Disk>,
-    salt: [u8; 32],
-) -> Result<Option<Anchor>, NodeError> {
-    let records = read(genesis, disk.clone())?;
-    let batches = Batches::of(&records);
-    let follows = |later: &Quorum, earlier: &Quorum| {
-        later.ballot.view > earlier.ballot.view
-            && batches.lineage(later.ballot.header).any(|(it, _)| it == earlier.ballot.header)
-    };
-    // In the order in which a node settles them, so that a later rival does not count.
-    let held = certificates(&records, VoteKind::Finalize).filter(|it| batches.lead_to(&it.ballot));
-    let Some(last) = held.reduce(|last, next| if follows(next, last) { next } else { last }) else {
-        return Ok(None);
-    };
-    let header = batches.headers[&last.ballot.header];
-    // A handover after the final height is given up, and its era with it.
-    let is_of_kept_era = |it: &&Quorum| {
-        let mut since = batches.lineage(it.ballot.header).take_while(|(_, it)| **it != header);
-        since.all(|(_, earlier)| era_of(earlier.view) == era_of(it.ballot.view))
-    };
-    let notarized = certificates(&records, VoteKind::Notarize)
-        .filter(|it| follows(it, last) && it.ballot.header != last.ballot.header)
-        .filter(is_of_kept_era)
-        .max_by_key(|it| it.ballot.view)
-        .map(|Quorum { ballot, certificate }| Notarized {
-            header: batches.headers[&ballot.header],
-            view: ballot.view,
-            parent_view: ballot.parent_view,
-            certificate: certificate.clone(),
-        });
-    let (Quorum { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
-        (last.clone(), HexBytes(salt));
-    let mut era_ends = Vec::new();
-    Known::read_each(genesis.clone().into(), disk, |end| era_ends.push(end.header.digest()));
-    era_ends.truncate(era_of(view) as usize);
-    let forked = records.iter().any(|record| matches!(record, Record::Fork(_)));
-    Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt, era_ends, forked }))
-}
 
 /// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
 pub fn check_history(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<(), NodeError> {

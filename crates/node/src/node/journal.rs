@@ -79,7 +79,7 @@ impl Node {
     fn rewrite_journal(&mut self) -> Result<(), NodeError> {
         // The snapshot may be of an era's last height, which only its handover shows to be final.
         let quorums = self.clients.finalization.iter().chain(&self.seat.ending);
-        let quorums = quorums.chain(self.overlay.proofs());
+        let quorums = quorums.chain(self.overlay.evidence()).chain(self.overlay.proofs());
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
             .chain(quorums.map(|quorum| Record::certificate(quorum.clone(), &self.seat.committee)))

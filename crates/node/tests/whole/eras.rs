@@ -164,7 +164,8 @@ async fn a_leavers_folder_has_the_last_height_that_it_shows() {
     assert_eq!(soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap(), Some(3));
     pass(6).await;
     assert_eq!(leaver.wait(), Some(Wait::Key { era: 1 }));
-    let anchor = lattice_node::anchor_in(&cluster.committee, old.disk.clone(), [0; 32]).unwrap();
+    let anchor =
+        lattice_node::anchor_in(&cluster.committee, old.disk.clone(), false, [0; 32]).unwrap();
     let shown = leaver.settled().finality.as_ref().unwrap().header;
     assert_eq!(anchor.unwrap().header.height, shown.height);
 }

@@ -84,6 +84,10 @@ impl Certificates {
         answer
     }
 
+    pub fn evidence(&self) -> impl Iterator<Item = &Quorum> {
+        self.evidence.values()
+    }
+
     pub fn keep_as_evidence(&mut self, quorum: &Quorum) {
         if self.evidence.len() < MOST_EVIDENCE {
             self.evidence.entry(quorum.ballot.view).or_insert_with(|| quorum.clone());

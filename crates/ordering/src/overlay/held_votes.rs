@@ -5,7 +5,7 @@
 //! would make the node blind to its witnesses.
 
 use super::{Action, Overlay};
-use crate::{Ballot, Progress};
+use crate::{Ballot, Progress, Quorum};
 use lattice_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,11 @@ impl Overlay {
             std::iter::once(HoldNote::Began(*start))
                 .chain(votes.iter().copied().map(HoldNote::Voted))
         })
+    }
+
+    /// For the journal too: the certificates of batches since the last finalization, oldest first.
+    pub fn evidence(&self) -> impl Iterator<Item = &Quorum> {
+        self.certificates.evidence()
     }
 
     /// Takes those of the journal, oldest first.

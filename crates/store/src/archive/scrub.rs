@@ -1,9 +1,12 @@
 //! Reading verdicts to find damage before a client does: a few at a time always, and all that known
 //! damage may have reached. Those are in the checkpoint, so that a restart does not forget them.
 
-use super::{damage::Part, flushed::Flushed, index::Checkpoint};
-use crate::StoreError;
-use std::ops::Range;
+use super::{
+    Archive, damage::Part, flushed::Flushed, index::Checkpoint, packing::unpack, tree::Tree,
+    verdicts::Verdicts,
+};
+use crate::{Disk, StoreError};
+use std::{ops::Range, sync::Arc};
 
 const SCRUBBED_VERDICTS: usize = 32;
 const SCRUBBED_BYTES: usize = 64 << 10;
@@ -12,6 +15,18 @@ const CHECKED_VERDICTS: usize = 1024;
 const CHECKED_BYTES: usize = 1 << 20;
 /// Checked on either side of damage, so that a long stretch of it needs few commits.
 const MARGIN: u64 = 4096;
+
+impl Archive {
+    /// How many of the first `count` verdicts cannot be read from a folder. It writes nothing.
+    pub fn unreadable_in(disk: Arc<dyn Disk>, count: u64) -> u64 {
+        let (tree, verdicts) = (Tree(disk.clone()), Verdicts(disk));
+        let is_sound = |sequence| {
+            let listing = tree.listing(sequence)?;
+            Some(unpack(&verdicts.bytes(&listing.place)?).ok()?.0.leaf() == listing.hashes[0])
+        };
+        (0..count).filter(|&sequence| is_sound(sequence) != Some(true)).count() as u64
+    }
+}
 
 impl Flushed {
     pub fn scrub(&self, from: u64) -> u64 {

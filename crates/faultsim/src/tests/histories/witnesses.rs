@@ -223,3 +223,17 @@ fn a_first_start_listens_for_a_witness() {
 fn known_issue_a_first_start_waits_for_a_witness_that_comes_late() {
     assert_nothing_is_lost(begin_again_beside_a_witness_after(10));
 }
+
+/// It went down during a hold, with batches that the three then made final. They go back to before
+/// that hold, and it fetches their new batches, which have later views.
+#[test]
+fn a_network_that_is_continued_from_a_witness_keeps_the_batches_that_it_had_only_notarized() {
+    let story = Story::new().pass(30).stop(&ALL).pass(1).back_up(&THREE).restart(&ALL, Kill, 0);
+    let story = story.pass(12).stop(&[FOURTH]).pass(25).stop(&THREE).pass(1);
+    let given_up = |story: Story| {
+        let story = story.restart(&THREE, Reset, 1000).pass(1).then(Fault::GiveUp(ALL.into()));
+        story.pass(60).heal(&ALL).verdicts_given_up
+    };
+    let beside_strays = story.clone().go_back().restart(&[FOURTH], Kill, 25).pass(60);
+    assert_eq!(given_up(beside_strays), given_up(story));
+}
