@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use lattice_api::{client::Client, wire::Status};
 use lattice_node::{Node, Wait, anchor_in};
 use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId};
-use lattice_store::{Disk, FolderView};
+use lattice_store::{Disk, FolderView, NO_SEAT};
 use serde::Serialize;
 use std::{
     fmt,
@@ -84,6 +84,10 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     let genesis = load(old)?;
     let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
     ensure!(folder.is_a_node_s(), "no node has run in {name}");
+    ensure!(
+        folder.ownership(genesis.id())?.validator != Some(NO_SEAT),
+        "{name} is a follower's folder, which has no ledger to go on from"
+    );
     let nodes = holdings(&args.ask, &genesis)?;
     let statuses = Vec::from_iter(nodes.iter().filter_map(|it| it.status.as_ref()));
     let anchor = newest_in(&folder, data, &genesis, have_some_strayed(&statuses))?;

@@ -3,6 +3,7 @@
 use crate::restores::Homes;
 use lattice_api::client::Client;
 use lattice_node::Wait;
+use lattice_protocol::{Block, Secret};
 use std::{
     io::{self, Write},
     net::TcpStream,
@@ -147,9 +148,14 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
     (0..3).for_each(|node| homes.trust(node));
     homes.start(3);
     await_hold(&homes, 30).await;
-    let submit = "submit --key p.key --slot 2 --units 9 --no-wait";
-    homes.folder.run(&format!("{submit} --node {}", homes.address(0)), 0);
-    await_hold(&homes, 20).await;
+    // The command would wait for the end of the hold.
+    let key: serde_json::Value = serde_json::from_str(&homes.folder.read("p.key")).unwrap();
+    let producer = Secret::from_seed(serde_json::from_value(key["secret"].clone()).unwrap());
+    let (network, (salt, result)) =
+        (homes.client(0).status().await.unwrap().network, <_>::default());
+    let block = producer.sign(&network, Block { shard: 0, slot: 2, units: 9, salt, result });
+    homes.client(0).submit_block(&block).await.unwrap();
+    await_hold(&homes, 16).await;
     homes.kill(3);
     homes.until(0, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     let served = homes.client(0).verdict(0, 2).await.unwrap().unwrap().verdict;
@@ -157,7 +163,7 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
 
     homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
     (0..3).for_each(|node| homes.start(node));
-    await_hold(&homes, 10).await;
+    await_hold(&homes, 8).await;
     homes.start(3);
     homes
         .until(3, async |api| Some(matches!(api.status().await.ok()?.wait?, Wait::Intact { .. })))
@@ -181,7 +187,7 @@ async fn no_network_is_continued_unawares_from_a_folder_that_has_lost_verdicts()
     let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 16;
     homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
     homes.kill(0);
-    homes.decide(2).await;
+    homes.until(1, async |api| Some(api.status().await.ok()?.height >= archived + 8)).await;
     homes.shell(": > 0/data/verdicts");
     let continued = "genesis --continue genesis.json --data 0/data --out";
     homes.folder.run(&format!("{continued} beside --ask {}", homes.address(1)), 0);

@@ -202,6 +202,7 @@ fn log_doubt(found: &Found, record: &SigningRecord, claim: Claim, has_history: b
     let doubt = match (claim, found) {
         (Claim::Own | Claim::Trusted | Claim::First, _) => return,
         (Claim::Inherited, _) => "an earlier release's, and may be a copy",
+        (Claim::BesideStrays, _) => "in doubt since over a third of the validators have strayed",
         (_, Found::Damage) => "damaged or gone",
         (Claim::Lost, Found::Nothing | Found::Record(_)) if is_blank && !has_history => {
             return tracing::warn!("this node has no signing record: {ASKS_FIRST}. {IF_NEW}");

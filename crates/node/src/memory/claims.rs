@@ -28,7 +28,7 @@ pub fn decode(found: &Found) -> Result<(SigningRecord, Claim), NodeError> {
     let saved = if rest.is_empty() { Claim::Own } else { postcard::from_bytes(rest)? };
     let claim = match (saved, found) {
         (Claim::Released, _) => Claim::RolledBack,
-        (Claim::RolledBack | Claim::Strayed, _) => saved,
+        (Claim::RolledBack | Claim::Strayed | Claim::BesideStrays, _) => saved,
         (_, Found::Behind(_)) => Claim::RolledBack,
         (_, Found::Record(_)) => saved,
         (_, Found::Unproven(_)) => Claim::Inherited,

@@ -224,16 +224,25 @@ fn known_issue_a_first_start_waits_for_a_witness_that_comes_late() {
     assert_nothing_is_lost(begin_again_beside_a_witness_after(10));
 }
 
-/// It went down during a hold, with batches that the three then made final. They go back to before
-/// that hold, and it fetches their new batches, which have later views.
+/// The fourth went down during a hold, with batches that the three then made final. All are stopped,
+/// and the three have snapshots from before that hold.
+fn after_a_hold() -> Story {
+    let story = Story::new().pass(30).stop(&ALL).pass(1).back_up(&THREE).restart(&ALL, Kill, 0);
+    story.pass(12).stop(&[FOURTH]).pass(25).stop(&THREE).pass(1)
+}
+
+/// It fetches the new batches of the three, which have later views.
 #[test]
 fn a_network_that_is_continued_from_a_witness_keeps_the_batches_that_it_had_only_notarized() {
-    let story = Story::new().pass(30).stop(&ALL).pass(1).back_up(&THREE).restart(&ALL, Kill, 0);
-    let story = story.pass(12).stop(&[FOURTH]).pass(25).stop(&THREE).pass(1);
     let given_up = |story: Story| {
-        let story = story.restart(&THREE, Reset, 1000).pass(1).then(Fault::GiveUp(ALL.into()));
-        story.pass(60).heal(&ALL).verdicts_given_up
+        let story = story.pass(60).restart(&THREE, Reset, 1000).pass(1);
+        story.then(Fault::GiveUp(ALL.into())).pass(60).heal(&ALL).verdicts_given_up
     };
-    let beside_strays = story.clone().go_back().restart(&[FOURTH], Kill, 25).pass(60);
-    assert_eq!(given_up(beside_strays), given_up(story));
+    let beside_strays = after_a_hold().go_back().restart(&[FOURTH], Kill, 25);
+    assert_eq!(given_up(beside_strays), given_up(after_a_hold()));
+}
+
+#[test]
+fn such_a_witness_stops_them_by_its_record_alone() {
+    after_a_hold().go_back().restart(&[FOURTH], EmptyFolder, 5).assert_they_wait(0);
 }

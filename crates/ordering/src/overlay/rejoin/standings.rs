@@ -21,13 +21,15 @@ pub enum Standing {
     Holding { left_ms: u16 },
     /// It has its own record, but has yet to hear the asker, or enough others. So it may understate.
     Listening,
+    /// It has notarized from a disk that had gone back, or with those that had.
+    Strayed,
 }
 
 impl Standing {
     /// Whether it is as a power cut, or a first start, leaves a node.
     pub(super) fn is_backing(self, has_begun: bool) -> bool {
         match self {
-            Self::Doubtful | Self::Listening => false,
+            Self::Doubtful | Self::Listening | Self::Strayed => false,
             Self::First => !has_begun,
             Self::Own | Self::Intact | Self::Holding { .. } | Self::Sure => true,
         }

@@ -278,6 +278,37 @@ fn a_node_that_has_stopped_stays_so_through_a_restart() {
     });
 }
 
+#[test]
+fn the_rest_remember_it_if_those_that_have_strayed_are_wiped_or_go_back_again() {
+    for story in each_witness(Story { laggards: 1, heard_in_second: 15, ..PLAIN }) {
+        for (are_wiped, do_the_rest_restart) in [(true, false), (false, false), (false, true)] {
+            assert_nothing_is_replaced(story, |stage| {
+                stage.play_until(40);
+                let snapshots = Stage::set(story).disks.into_iter().take(2);
+                let wiped = |disk: Disk| Disk { quorums: disk.quorums, ..Disk::default() };
+                let disks = snapshots.map(|disk| if are_wiped { wiped(disk) } else { disk });
+                stage.disks.splice(..2, disks);
+                (0..if do_the_rest_restart { 3 } else { 2 }).for_each(|id| stage.start(id));
+                stage.play_until(80);
+            });
+        }
+    }
+}
+
+#[test]
+fn no_third_stops_a_hold_by_saying_that_it_has_strayed() {
+    let mut stage = Stage::set(Story { heard_in_second: NEVER, ..PLAIN });
+    stage.play_until(10);
+    let now = stage.now();
+    for node in stage.nodes.values_mut() {
+        let (progress, standing) = (node.progress(), crate::Standing::Strayed);
+        let lie = Message::Answer { nonce: 0, progress, quorums: Vec::new(), standing, mark: None };
+        node.receive(3, lie, now);
+    }
+    stage.play_until(40);
+    assert!(stage.replaced_in.is_some());
+}
+
 /// None of them is ever up for as long as a hold lasts. Here no disk has lost anything.
 #[test]
 fn nodes_that_restart_in_turn_do_not_put_off_the_end_of_the_hold() {
