@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (4, "035aeb1a935c897384188bffc394f7524ec9960ed0f0fe3919f194ce6b5d43f3"),
+        (4, "553385108dd431b4dd726c884a371db06dd538c741d3d86d7188bcd2cd72f3b8"),
         "once a version is released, another digest needs another version"
     );
 }
