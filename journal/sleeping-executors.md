@@ -45,11 +45,28 @@ I had written here that an executor which polls burns CPU, and is timed by that.
 The caller was in state `R` throughout, and four real nodes accepted blocks of 4.3 and 7 s as 30 to 110 ms.
 
 The kernel books a yield as an involuntary switch, like a preemption, and shows no system call for a runnable thread. What differs is the CPU time between switches: tens of microseconds, against a scheduler's slice.
-A thread now counts as asleep once it has lost its core 32 times within 3 ms of CPU, and no longer once it has computed for 3 ms with fewer losses.
+My first fix counted a thread as asleep once it had lost its core 32 times within 3 ms of CPU.
 Judging each look by itself would be simpler, but on a machine with a twentieth of a core, a few false looks would outweigh the run. Counting all switches would take two threads that hand small jobs to each other for sleepers.
+
+That fix was worse than its bug. The same tester put a loop of `usleep(10)` on an honest lane's core. It interrupts 12,000 times a second, so the lanes were taken for yielders,
+and four nodes rejected a good block as `unavailable`, with no broken executor at all.
+
+| Option | Result |
+|---|---|
+| Make `sched_yield` do nothing, with seccomp | Not built. The poller would then burn CPU and be timed. But the filter passes to every child, and not every sandbox allows one |
+| The sampler moves to the suspect's core, and sees whether it is interrupted too (`sleeping-executors-trial.patch`) | Failed. Half of its trials ran in peace, since the scheduler lets a newcomer finish its slice |
+| **Turns under 30 µs, and under a third of the time** | Chosen |
+
+| Thread | CPU in a turn | Share of its core |
+|---|---|---|
+| The yielder | 5 to 20 µs | Under 1% |
+| Beside the waker | 60 to 78 µs | About 80% |
+| Beside the waker and two busy threads | 65 µs and more, since the waker is starved too | About 20% |
+
+A false alarm now takes a neighbour that interrupts after every 30 µs and also takes two-thirds of the core. A fair scheduler does not grant both, but a real-time priority would.
 
 ## What is left
 
 - One call that sleeps for over 4/3 of `overrun` in a worker still ends as a hang. The lane passes, the log says that the call slept, and the fault is `executor`.
-- An executor that spins while another process works is timed by the CPU that it burns. One that spins for over 0.1 ms between yields, on a core that it shares, can still hide some of its time.
+- An executor that spins while another process works is timed by the CPU that it burns. One that spins for over 30 µs between yields, on a core that it shares, can still hide some of its time.
 - Test networks' lanes have no sampler, since the built-in workloads never sleep and 900 more threads would cost CPU.

@@ -1,7 +1,10 @@
 //! What the kernel tells of a process.
 
 use crate::yielding::Turns;
-use std::{fs, io, time::Duration};
+use std::{
+    fs, io,
+    time::{Duration, Instant},
+};
 
 /// Fields 3 and up of proc_pid_stat(5). The name before them may hold anything.
 fn stat_fields(folder: &str) -> Option<Vec<String>> {
@@ -45,7 +48,7 @@ pub(crate) fn turns(pid: u32, thread: i32) -> Option<Turns> {
     let cpu = Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?);
     let status = read("status")?;
     let lost = status.lines().find_map(|line| line.strip_prefix("nonvoluntary_ctxt_switches:"))?;
-    Some(Turns { cpu, lost: lost.trim().parse().ok()? })
+    Some(Turns { at: Instant::now(), cpu, lost: lost.trim().parse().ok()? })
 }
 
 /// The writable memory, which `RLIMIT_DATA` bounds: field 6 of proc_pid_statm(5).

@@ -1,17 +1,19 @@
-//! Tells a thread that waits by yielding its core from one that is starved of it.
+//! Tells a thread that waits by yielding its core from one that is robbed of it.
 //!
-//! To the kernel both are runnable, and lose the core against their will. But a starved thread
-//! computes for a millisecond or so each time that it gets one.
+//! To the kernel both are runnable, and lose the core against their will. But beside busy neighbours
+//! a thread has long turns, and beside one that keeps waking it has most of the time. A yielder has neither.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-const TURNS: u64 = 32;
-/// A thread that loses its core so many times within this much CPU time is giving it away.
-const THEIR_CPU: Duration = Duration::from_millis(3);
+const TURNS: u32 = 32;
+/// A yielder's take 5 to 20 µs. A neighbour's shortest sleep leaves 60 µs.
+const TINY_TURN: Duration = Duration::from_micros(30);
+const SMALL_PART: u32 = 3;
 
 /// A thread's totals.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Turns {
+    pub at: Instant,
     pub cpu: Duration,
     pub lost: u64,
 }
@@ -30,8 +32,9 @@ impl Yielding {
     pub fn judge(&mut self, turns: Turns) -> bool {
         let lost = turns.lost.saturating_sub(self.judged.lost);
         let cpu = turns.cpu.saturating_sub(self.judged.cpu);
-        if lost >= TURNS || cpu >= THEIR_CPU {
-            let is_yielding = cpu < THEIR_CPU.mul_f64(lost as f64 / TURNS as f64);
+        if lost >= TURNS.into() || cpu >= TINY_TURN * TURNS {
+            let is_yielding = cpu < TINY_TURN.mul_f64(lost as f64)
+                && cpu * SMALL_PART < turns.at - self.judged.at;
             *self = Self { judged: turns, is_yielding };
         }
         self.is_yielding
@@ -39,13 +42,19 @@ impl Yielding {
 }
 
 #[test]
-fn only_a_run_of_tiny_turns_is_yielding() {
-    let (mut total, mut thread) = (Turns::default(), Yielding::since(Turns::default()));
-    let after = |(lost, each_us): (u64, u64)| {
-        let cpu = total.cpu + Duration::from_micros(lost * each_us);
-        total = Turns { cpu, lost: total.lost + lost };
-        thread.judge(total)
-    };
-    let turns = [(100, 700), (20, 10), (20, 10), (0, 0), (1, 3000), (1000, 10)];
-    assert_eq!(turns.map(after), [false, false, true, true, false, true]);
+fn only_tiny_turns_far_apart_are_yielding() {
+    let mut total = Turns { at: Instant::now(), cpu: Duration::ZERO, lost: 0 };
+    let mut thread = Yielding::since(total);
+    for (lost, each_us, apart_us, is_yielding) in [
+        (100, 700, 9000, false),
+        (20, 10, 3000, false),
+        (20, 10, 3000, true),
+        (0, 0, 0, true),
+        (1, 3000, 9000, false),
+        (1000, 10, 15, false),
+    ] {
+        let [cpu, time] = [each_us, apart_us].map(|us| Duration::from_micros(lost * us));
+        total = Turns { at: total.at + time, cpu: total.cpu + cpu, lost: total.lost + lost };
+        assert_eq!(thread.judge(total), is_yielding, "{lost} turns of {each_us} µs");
+    }
 }

@@ -328,7 +328,7 @@ fn main() {
         Some("--node") => return hang_as_a_node(),
         Some("--delegating-worker") => return serve(Delegating::default).unwrap(),
         Some("--server") => return serve_units(),
-        Some(role @ ("--starved" | "--yielding" | "--paused")) => {
+        Some(role @ ("--starved" | "--yielding" | "--interrupted" | "--paused")) => {
             return play(role, &env::args().nth(2).unwrap());
         }
         _ => {}
@@ -338,6 +338,7 @@ fn main() {
         work_on_another_thread_is_sleep_only_where_it_would_not_count,
         waiting_for_a_core_is_no_sleep_and_hides_none,
         yielding_the_core_to_another_process_is_sleep,
+        losing_it_to_a_neighbour_that_keeps_waking_is_none,
         nor_is_being_stopped_for_most_of_the_time,
         a_block_that_crashes_two_workers_is_named_and_never_run_again,
         a_call_that_never_returns_is_ended_once,

@@ -167,6 +167,17 @@ pub fn play(role: &str, mode: &str) {
             assert_timed(mode, if mode == "worker" { ON_ANOTHER_THREAD } else { IN_THE_CALL });
             assert_asleep(mode, IN_ANOTHER_PROCESS, 8000);
         }
+        "--interrupted" => {
+            pin();
+            thread::spawn(|| {
+                loop {
+                    thread::sleep(Duration::from_micros(10))
+                }
+            });
+            assert_timed(mode, IN_THE_CALL);
+            starve();
+            assert_timed(mode, IN_THE_CALL);
+        }
         "--yielding" => {
             pin();
             assert_asleep(mode, BEHIND_A_YIELD, 8000);
@@ -188,6 +199,12 @@ pub fn waiting_for_a_core_is_no_sleep_and_hides_none() {
 pub fn yielding_the_core_to_another_process_is_sleep() {
     for mode in MODES {
         assert!(start("--yielding", mode).wait().unwrap().success(), "{mode}");
+    }
+}
+
+pub fn losing_it_to_a_neighbour_that_keeps_waking_is_none() {
+    for mode in MODES {
+        assert!(start("--interrupted", mode).wait().unwrap().success(), "{mode}");
     }
 }
 
