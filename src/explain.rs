@@ -79,8 +79,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let validator: ValidatorId =
         subject.parse().with_context(|| format!("{subject:?} is not a validator's number"))?;
     let mut succession = args.source.genesis()?;
-    let last = succession.first().rules().validators - 1;
-    ensure!(validator <= last, "there is no validator {validator}: they are 0 to {last}");
+    let last = succession.first().seats().id_space() - 1;
+    ensure!(
+        usize::from(validator) <= last,
+        "there is no validator {validator}: they are 0 to {last}"
+    );
     let verdicts = args.source.verdicts(named)?;
     let mut checked = Checked::all(&mut succession, &verdicts);
     checked.retain(|checked| !checked.valid);

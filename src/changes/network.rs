@@ -221,7 +221,7 @@ impl Network {
             return Ok(Vec::new());
         }
         for stake in &mut stakes {
-            Change::from(*stake).fits(self.committee().rules())?;
+            Change::from(*stake).fits(self.committee().rules(), self.committee().seats())?;
             stake.revision = persist(async || self.client.validator(stake.validator).await)
                 .await?
                 .stake_revision;

@@ -125,7 +125,7 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
         Vote::Unable => false,
         vote => !open.has_reported(id) && (has_band || !vote.is_reading()),
     };
-    let awaits = (0..ledger.rules().validators).filter(is_missing).collect();
+    let awaits = open.order.seats.ids().filter(is_missing).collect();
     Need { step: Step::Disputed, has, needs, awaits, summary }
 }
 

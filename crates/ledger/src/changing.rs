@@ -2,8 +2,8 @@
 
 use crate::{Denial, Ledger, OpenBlock, OpenMotion, Rulebook, Scheduled, rulebook::former_at};
 use lattice_protocol::{
-    Arrival, BlockRef, Change, Digest, Motion, Petition, Proposal, Rules, Seats, Signers,
-    StakeChange, ValidatorId,
+    Arrival, BlockRef, Change, ChangeError, Digest, Motion, Petition, Proposal, Rules, Seats,
+    Signers, StakeChange, ValidatorId,
 };
 use std::sync::Arc;
 
@@ -72,6 +72,10 @@ impl Ledger {
     /// Whether logging it would change anything. False if it is in the log, or approves a motion
     /// that has passed.
     pub fn wants_petition(&self, petition: &Petition) -> Result<bool, Denial> {
+        if !self.seats.contains(petition.validator()) {
+            return Err(ChangeError::UnknownValidator(petition.validator()).into());
+        }
+        petition.motion().map_or(Ok(()), |motion| motion.fits(&self.rules, &self.seats))?;
         let is_wanted = self.governance.wants(petition, &self.rules, self.now_us)?;
         if let Some(motion) = petition.motion().filter(|_| is_wanted) {
             self.check_shards(motion)?;
@@ -85,7 +89,7 @@ impl Ledger {
         for (at, change) in motion.changes.iter().enumerate() {
             let Some(shard) = change.shard() else { continue };
             let earlier = || self.governance.coming_changes().chain(&motion.changes[..at]);
-            change.follows(&self.rules.after(earlier()))?;
+            change.follows(&self.rules.after(earlier()), &self.seats)?;
             let is_open_now = shard < self.rules.shards && !self.blocks.retired.contains(&shard);
             let latest = earlier().filter_map(Change::opening).rfind(|it| it.0 == shard);
             let is_open = latest.map_or(is_open_now, |(_, is_open)| is_open);

@@ -122,7 +122,7 @@ pub(crate) fn marks(rules: &Rules, open: &OpenBlock) -> Vec<(ValidatorId, Mark)>
         let is_outvoted = is_clear && (!wins(vote) || (loses(vote) && side.is_some()));
         Mark { is_outvoted, class, refutation }
     };
-    (0..rules.validators).filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
+    open.order.seats.ids().filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
 }
 
 /// The run times that a vote stands for.
@@ -136,7 +136,8 @@ fn span(rules: &Rules, open: &OpenBlock, voter: ValidatorId) -> Option<Span> {
 /// Like R2's, with a margin in place of a quorum: liars can be most of those who have voted.
 /// Among few, where silences leave no room for a margin, most of those will do if they are more than can lie.
 fn agreed_bounds(rules: &Rules, open: &OpenBlock) -> Bounds {
-    let spans = Vec::from_iter((0..rules.validators).map(|id| span(rules, open, id)));
+    let spans =
+        Vec::from_iter((0..).take(open.order.seats.id_space()).map(|id| span(rules, open, id)));
     let least = rules.faulty().max(spans.iter().flatten().count() / 2) + 1;
     let is_agreed = |says: &dyn Fn(Span) -> bool| {
         let agrees = |id| spans[usize::from(id)].is_some_and(says);

@@ -191,9 +191,6 @@ impl Governance {
 
     /// Whether it would count. False if it has, or is no longer needed.
     pub fn wants(&self, petition: &Petition, rules: &Rules, now_us: u64) -> Result<bool, Denial> {
-        if petition.validator() >= rules.validators {
-            return Err(ChangeError::UnknownValidator(petition.validator()).into());
-        }
         match petition {
             Petition::Motion(signed) => self.wants_motion(&signed.message, None, rules, now_us),
             Petition::Proposal(signed) => {
@@ -213,7 +210,6 @@ impl Governance {
         rules: &Rules,
         now_us: u64,
     ) -> Result<bool, Denial> {
-        motion.fits(rules)?;
         let author = self.authorship(motion.validator);
         if motion.serial != author.next_serial {
             let is_logged = motion.id() == author.last_motion;

@@ -1,6 +1,6 @@
 //! The randomness and the skip lists from which blocks get their orders (O1, O2).
 
-use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_protocol::{Digest, Seats, ValidatorId};
 use lattice_rules::sampling::{Draw, Order, SkipList};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -41,7 +41,7 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn begin_height(&mut self, rules: &Rules, chance: Chance, skipped: &[ValidatorId]) {
+    pub fn begin_height(&mut self, seats: &Seats, chance: Chance, skipped: &[ValidatorId]) {
         if std::mem::replace(&mut self.term, chance.term) != chance.term
             && let Some(first) = self.first_beacon.take()
         {
@@ -51,22 +51,22 @@ impl Orders {
             self.first_beacon = Some(chance.beacon);
         }
         self.seed = Digest::of(&[&self.beacon.0, &chance.beacon.0]);
-        self.lists.push_front(SkipList::new(rules, skipped.iter().copied()));
+        self.lists.push_front(SkipList::new(seats, skipped.iter().copied()));
         self.term_starts = self.term_starts << 1 | u128::from(chance.starts_term);
         self.lists.truncate(LIST_AGES[1] + 1);
     }
 
     /// That of the `nth` block of this height, from 0. Nothing that a producer chooses goes into it.
-    pub fn draw(&self, rules: &Rules, nth: usize, last: SkipList) -> Order {
+    pub fn draw(&self, seats: &Seats, nth: usize, last: SkipList) -> Order {
         let nth = (nth % ORDERS_PER_HEIGHT) as u8;
         let seed = Digest::of(&[b"lattice-order", &[nth], &self.seed.0]);
-        let none = SkipList::new(rules, []);
+        let none = SkipList::new(seats, []);
         let [newer, older] = [0, 1].map(|walk| {
             let mut starts = (0..LIST_AGES[walk]).filter(|age| self.term_starts >> age & 1 == 1);
             let age = starts.nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]);
             self.lists.get(age).unwrap_or(&none).clone()
         });
-        Draw { seed, validators: rules.validators, last, walks: [none, newer, older] }.into()
+        Draw { seed, seats: seats.clone(), last, walks: [none, newer, older] }.into()
     }
 
     pub fn lists(&self) -> impl Iterator<Item = &SkipList> {

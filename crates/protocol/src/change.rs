@@ -2,7 +2,7 @@
 
 use crate::{
     Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS, Rules,
-    RulesError, StakeChange, Statement, ValidatorId, points,
+    RulesError, Seats, StakeChange, Statement, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -153,9 +153,9 @@ impl Change {
 
     /// Whether it names only what a network with these rules has. A new shard's number also depends
     /// on the changes before it: see [`Self::follows`].
-    pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
+    pub fn fits(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
         match (self, self.validator().or(self.stake().map(|stake| stake.validator))) {
-            (_, Some(id)) if id >= rules.validators => Err(ChangeError::UnknownValidator(id)),
+            (_, Some(id)) if !seats.contains(id) => Err(ChangeError::UnknownValidator(id)),
             (&Self::Producer { shard, .. } | &Self::RetireShard { shard }, _)
                 if shard >= rules.shards =>
             {
@@ -171,12 +171,12 @@ impl Change {
     }
 
     /// Whether it can be made just when these are the rules.
-    pub fn follows(&self, rules: &Rules) -> Result<(), ChangeError> {
+    pub fn follows(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
         match *self {
             Self::AddShard { shard, .. } if shard > rules.shards => {
                 Err(ChangeError::NextShard(rules.shards))
             }
-            _ => self.fits(rules),
+            _ => self.fits(rules, seats),
         }
     }
 
@@ -293,7 +293,7 @@ impl Motion {
     }
 
     /// As [`Change::fits`], and whether it is small enough.
-    pub fn fits(&self, rules: &Rules) -> Result<(), ChangeError> {
+    pub fn fits(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
         let most_seats = rules.seats_given_at_once();
         let rotations = self.new_identities().count();
         if self.changes.len() > MAX_MOTION_CHANGES {
@@ -304,7 +304,7 @@ impl Motion {
         } else if self.changes.iter().filter(|change| change.gives_a_seat()).count() > most_seats {
             Err(ChangeError::TooManySeats(most_seats))
         } else {
-            self.changes.iter().try_for_each(|change| change.fits(rules))
+            self.changes.iter().try_for_each(|change| change.fits(rules, seats))
         }
     }
 }

@@ -337,7 +337,7 @@ impl Committee {
     }
 
     pub fn check_motion(&self, motion: &Motion) -> Result<(), ChangeError> {
-        motion.fits(self.rules())?;
+        motion.fits(self.rules(), &self.seats)?;
         let mut new_keys = HashSet::new();
         for (validator, identity) in motion.changes.iter().filter_map(Change::new_identity) {
             let is_new = |key| self.use_of(&key) == KeyUse::Never && new_keys.insert(key);
@@ -371,8 +371,7 @@ impl Committee {
 
     /// Whether a quorum signed `message`.
     pub fn verify_certificate(&self, message: &[u8], certificate: &Certificate) -> bool {
-        certificate.signers.count() >= self.rules().quorum()
-            && self.verify_aggregate(message, certificate)
+        self.seats.has_quorum(&certificate.signers) && self.verify_aggregate(message, certificate)
     }
 
     /// Sums whichever is fewer: the signers' keys, or the others' keys to take from the total.

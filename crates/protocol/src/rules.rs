@@ -1,5 +1,6 @@
 //! The parameters that the genesis sets, and a quorum can change. All times are median-checker time, in microseconds.
 
+use crate::Seats;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -52,6 +53,7 @@ impl From<Factor> for f64 {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rules {
+    /// `n`, the number of occupied seats.
     pub validators: u16,
     /// With those that are retired.
     pub shards: u16,
@@ -118,12 +120,12 @@ impl Rules {
 
     /// `ceil(2n/3)`: 600 of 900.
     pub fn quorum(&self) -> usize {
-        (2 * usize::from(self.validators)).div_ceil(3)
+        Seats::full(self.validators).quorum()
     }
 
     /// `f = n − q`, the most that may lie or be missing: 300 of 900.
     pub fn faulty(&self) -> usize {
-        usize::from(self.validators) - self.quorum()
+        Seats::full(self.validators).faulty()
     }
 
     /// How many seats may go to new operators at one height. A quorum stays, so one of those that
@@ -134,7 +136,7 @@ impl Rules {
 
     /// More than half: 451 of 900.
     pub fn majority(&self) -> usize {
-        usize::from(self.validators) / 2 + 1
+        Seats::full(self.validators).majority()
     }
 
     /// Where a checker stops.

@@ -1,7 +1,7 @@
 //! A block's public order of validators, and margins in it (O1 to O3).
 
 use crate::Log2;
-use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_protocol::{Digest, Seats, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -21,14 +21,15 @@ pub struct SkipList {
 
 impl SkipList {
     /// Unknown names, and those beyond the first `n − q`, are ignored.
-    pub fn new(rules: &Rules, names: impl IntoIterator<Item = ValidatorId>) -> Self {
-        let most = rules.faulty() as u16;
-        let mut bits = vec![0u8; rules.validators.div_ceil(8).into()];
-        for id in names.into_iter().filter(|&id| id < rules.validators).take(most.into()) {
+    pub fn new(seats: &Seats, names: impl IntoIterator<Item = ValidatorId>) -> Self {
+        let most = seats.faulty() as u16;
+        let mut bits = vec![0u8; seats.id_space().div_ceil(8)];
+        for id in names.into_iter().filter(|&id| seats.contains(id)).take(most.into()) {
             bits[usize::from(id / 8)] |= 1 << (id % 8);
         }
         let len: u16 = bits.iter().map(|byte| byte.count_ones() as u16).sum();
-        let silence_weight = silence_weight(most.into(), (rules.validators - len).into(), len > 0);
+        let pool = seats.count() as u64 - u64::from(len);
+        let silence_weight = silence_weight(most.into(), pool, len > 0);
         Self { bits: bits.into(), len, most, silence_weight }
     }
 
@@ -70,7 +71,7 @@ fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draw {
     pub seed: Digest,
-    pub validators: u16,
+    pub seats: Seats,
     /// Those who come after all others, where no margin can need them.
     pub last: SkipList,
     /// The first skips no one.
@@ -84,13 +85,14 @@ pub struct Order {
     pub validators: Arc<[ValidatorId]>,
     /// The first skips no one.
     pub walks: [SkipList; 3],
+    pub seats: Seats,
     seed: Digest,
     last: SkipList,
 }
 
 impl From<Draw> for Order {
-    fn from(Draw { seed, validators, last, walks }: Draw) -> Self {
-        let mut order: Vec<ValidatorId> = (0..validators).collect();
+    fn from(Draw { seed, seats, last, walks }: Draw) -> Self {
+        let mut order = Vec::from_iter(seats.ids());
         let mut stream = vec![0; 8 * order.len()];
         blake3::Hasher::new_keyed(&seed.0).finalize_xof().fill(&mut stream);
         for (place, word) in stream.as_chunks().0.iter().enumerate() {
@@ -99,13 +101,13 @@ impl From<Draw> for Order {
         }
         let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
         order.extend(skipped);
-        Self { validators: order.into(), walks, seed, last }
+        Self { validators: order.into(), walks, seats, seed, last }
     }
 }
 
 impl From<Order> for Draw {
-    fn from(Order { validators, walks, seed, last }: Order) -> Self {
-        Self { seed, validators: validators.len() as u16, last, walks }
+    fn from(Order { seats, walks, seed, last, .. }: Order) -> Self {
+        Self { seed, seats, last, walks }
     }
 }
 

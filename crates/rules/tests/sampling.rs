@@ -1,11 +1,14 @@
-use lattice_protocol::{Digest, Rules};
+use lattice_protocol::{Digest, Rules, Seats};
 use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList};
 
 /// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
 /// every honest validator is silent, and all who are skipped are honest.
 fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
     let colluders = rules.faulty();
-    let (honest, list) = (rules.quorum() - usize::from(skipped), SkipList::new(rules, 0..skipped));
+    let (honest, list) = (
+        rules.quorum() - usize::from(skipped),
+        SkipList::new(&Seats::full(rules.validators), 0..skipped),
+    );
     let approval = APPROVAL_WEIGHT as usize;
     let needed = |silent| list.lead_for(margin) as usize + silent * list.silence_weight() as usize;
     // `reach[a]` is the chance of a prefix with `a` approvals and `silent` silent seats.
@@ -44,10 +47,23 @@ fn a_third_passes_a_bad_block_too_rarely_to_matter() {
 }
 
 fn order(validators: u16, seed: u16, last: &[u16], skipped: &[u16]) -> Order {
-    let rules = Rules { validators, ..Rules::default() };
-    let list = |names: &[u16]| SkipList::new(&rules, names.iter().copied());
+    order_of(Seats::full(validators), seed, last, skipped)
+}
+
+#[test]
+fn an_order_with_vacant_seats_is_that_of_the_occupied_ones() {
+    let seats = (0..40).step_by(4).fold(Seats::full(40), |seats, id| seats.without(id));
+    let (sparse, dense) = (order_of(seats.clone(), 1, &[0, 1], &[4, 5]), order(30, 1, &[0], &[3]));
+    let ranks = sparse.validators.iter().map(|&id| seats.rank_of(id).unwrap() as u16);
+    assert!(ranks.eq(dense.validators.iter().copied()));
+    let lengths = |order: &Order| [5, 35].map(|margin| order.prefix(1, margin, |_| true));
+    assert_eq!(lengths(&sparse), lengths(&dense));
+}
+
+fn order_of(seats: Seats, seed: u16, last: &[u16], skipped: &[u16]) -> Order {
+    let list = |names: &[u16]| SkipList::new(&seats, names.iter().copied());
     let (seed, walks) = (Digest::of(&[&seed.to_be_bytes()]), [list(&[]), list(skipped), list(&[])]);
-    Draw { seed, validators, last: list(last), walks }.into()
+    Draw { seed, last: list(last), walks, seats }.into()
 }
 
 #[test]

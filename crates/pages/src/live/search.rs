@@ -96,7 +96,8 @@ fn places(api: &Api, text: &str) -> Result<Vec<(String, String)>, ErrorBody> {
         Some(Wanted::Number(number)) => (Some(number), Some(number)),
     };
     let mut places = Vec::new();
-    if let Some(validator) = validator.filter(|&number| number < api.rules().validators.into()) {
+    let id_space = api.node.settled().ledger.seats().id_space();
+    if let Some(validator) = validator.filter(|&number| number < id_space as u64) {
         places.push((format!("Validator {validator}"), validator_path(validator as u16)));
     }
     if let Some(sequence) = sequence.filter(|&number| number < history.verdict_count()) {
@@ -121,7 +122,7 @@ pub fn no_page(api: &Api, uri: &Uri) -> Response {
 }
 
 pub fn missing(api: &Api, why: &str) -> Response {
-    let rules = api.rules();
+    let ledger = &api.node.settled().ledger;
     let body = html! {
         section #missing {
             h2 { "Not found" }
@@ -129,7 +130,8 @@ pub fn missing(api: &Api, why: &str) -> Response {
             p {
                 "Search for a block by shard and slot, as in " code { "0/17" } ", or for "
                 code { "validator 2" } " or " code { "verdict 80" } ". Shards run from 0 to "
-                (rules.shards - 1) ", and validators from 0 to " (rules.validators - 1) ". The "
+                (ledger.rules().shards - 1) ", and validators from 0 to "
+                (ledger.seats().id_space() - 1) ". The "
                 a href="/history" { "history" } " lists every verdict."
             }
         }

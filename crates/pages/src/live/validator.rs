@@ -28,7 +28,7 @@ pub async fn page(
     let (Ok(Path(validator)), Ok(Query(Paging { before }))) = (path, paging) else {
         return no_page(&api, &uri);
     };
-    if validator >= api.rules().validators {
+    if !api.node.settled().ledger.seats().contains(validator) {
         return missing(&api, &format!("There is no validator {validator}."));
     }
     let content = api.history().and_then(|history| {

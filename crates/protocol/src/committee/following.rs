@@ -126,8 +126,9 @@ impl Committee {
         if handover.era() != this.era {
             return Err(ProofError::Era { found: handover.era(), known: this.era });
         }
-        let make =
-            |rules: Rules, change: &Change| change.follows(&rules).map(|()| rules.after([change]));
+        let make = |rules: Rules, change: &Change| {
+            change.follows(&rules, &this.seats).map(|()| rules.after([change]))
+        };
         let fit = handover.changes.iter().try_fold(this.rules().clone(), make).is_ok();
         let keys = keys.filter(|_| fit).ok_or(ProofError::Changes(this.era))?;
         Arc::make_mut(this).hand_over(&handover.changes, keys);
