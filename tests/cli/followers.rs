@@ -7,9 +7,12 @@ use crate::{
     setup::network,
 };
 use lattice_api::client::Client;
+use lattice_node::Wait;
+use lattice_protocol::{Committee, Succession};
 use std::{
     fs::File,
     process::{Child, Command},
+    time::Duration,
 };
 
 /// Its address comes after those of the four validators.
@@ -57,6 +60,9 @@ async fn the_commands_work_through_followers_and_across_a_handover() {
     let stakes = homes.client(FAR).stakes_since(0).await.unwrap();
     homes.folder.write("stakes.json", serde_json::to_string(&stakes).unwrap());
     homes.folder.run("verify --stakes stakes.json", 0);
+    let work = homes.client(FAR).work_since(0).await.unwrap();
+    let genesis = Committee::new(homes.client(FAR).genesis().await.unwrap()).unwrap();
+    assert_eq!(Succession::new(genesis.into()).verify_work(&work), Ok(()));
     homes.folder.says(
         &format!("status --wait 1m --node {}", homes.address(NEAR)),
         1,
@@ -110,4 +116,35 @@ async fn a_folder_from_before_the_index_by_shard_serves_each_shard_s_verdicts() 
     let (mut all, own) = nodes[0].eventually(&folder, pages).await;
     all.retain(|verdict| verdict.shard == 0);
     assert!(!all.is_empty() && own.into_iter().map(|it| it.verdict).eq(all));
+}
+
+#[tokio::test]
+async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
+    let mut homes = Homes::started();
+    let _follower = Follower::start(&homes, NEAR, &[0]);
+    homes.decide(1).await;
+    // The originals are put aside while copies go on. They come back unchanged, as snapshots do.
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do mv $n old$n; cp -a old$n $n; done");
+    (0..3).for_each(|node| homes.trust(node));
+    homes.decide(2).await;
+    homes.until(NEAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2; do rm -r $n; mv old$n $n; done");
+
+    (0..3).for_each(|node| homes.start(node));
+    // Without the follower they go on after their hold of 30 s, and deny the verdict.
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for node in 0..3 {
+            assert!(
+                homes.client(node).verdict(0, 2).await.is_err(),
+                "validator {node} has gone on"
+            );
+        }
+    }
+    let has_stopped =
+        |wait| matches!(wait, Wait::Strayed | Wait::Intact { .. } | Wait::History { .. });
+    homes.until(0, async |api| Some(has_stopped(api.status().await.ok()?.wait?))).await;
+    assert!(homes.client(NEAR).verdict(0, 2).await.unwrap().is_some());
 }

@@ -15,7 +15,7 @@ use futures::{
 };
 use lattice_protocol::{
     Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
-    Succession, ValidatorId, era_of,
+    Succession, ValidatorId, WorkProof, era_of,
 };
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -227,13 +227,20 @@ impl Client {
 
     /// As they were at `height` or later, from a node that has got so far.
     pub async fn stakes_since(&self, height: u64) -> Result<StakeProof, ClientError> {
-        let proof = once_sure(|| async {
-            let proof = self.bare::<StakeProof>("/v1/stakes").await?;
-            let recent = proof.filter(|proof| proof.finality.header.height >= height);
-            recent.ok_or_else(|| lagging("the stakes came from a node that lags"))
-        });
-        let proof = proof.await?;
+        let proof = self.bare_since("/v1/stakes", height, |it: &StakeProof| &it.finality).await?;
         Ok(StakeProof { handovers: self.handovers_before(&proof.finality).await?, ..proof })
+    }
+
+    /// `None` until the first snapshot of protocol 5 is final.
+    pub async fn work(&self) -> Result<Option<WorkProof>, ClientError> {
+        let Some(proof) = self.bare::<WorkProof>("/v1/work").await? else { return Ok(None) };
+        Ok(Some(WorkProof { handovers: self.handovers_before(&proof.finality).await?, ..proof }))
+    }
+
+    /// As it was at `height` or later, from a node that has got so far.
+    pub async fn work_since(&self, height: u64) -> Result<WorkProof, ClientError> {
+        let proof = self.bare_since("/v1/work", height, |it: &WorkProof| &it.finality).await?;
+        Ok(WorkProof { handovers: self.handovers_before(&proof.finality).await?, ..proof })
     }
 
     /// `None` until the verdict is final.
@@ -380,6 +387,20 @@ impl Client {
             Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
             answer => answer.map(Some),
         }
+    }
+
+    async fn bare_since<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        height: u64,
+        finality: fn(&T) -> &Finality,
+    ) -> Result<T, ClientError> {
+        once_sure(|| async {
+            let recent =
+                self.bare(path).await?.filter(|proof| finality(proof).header.height >= height);
+            recent.ok_or_else(|| lagging("the proof came from a node that lags"))
+        })
+        .await
     }
 
     async fn handovers(&self, from: usize) -> Result<HandoverPage, ClientError> {

@@ -9,7 +9,7 @@ use crate::{
     wire::ErrorBody,
 };
 use futures::{future::BoxFuture, stream::BoxStream};
-use lattice_protocol::StakeProof;
+use lattice_protocol::{StakeProof, WorkProof};
 use std::{sync::Arc, time::Duration};
 
 pub trait Source: Send + Sync {
@@ -27,6 +27,9 @@ pub trait Source: Send + Sync {
 
     /// Without its handovers. `None` until a snapshot is final.
     fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>>;
+
+    /// Likewise.
+    fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>>;
 
     /// Since it last showed a height.
     fn final_age(&self) -> Duration;

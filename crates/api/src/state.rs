@@ -21,7 +21,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle, Wait};
-use lattice_protocol::{Block, Rules, Signed, StakeProof, Verdict, is_signed_by};
+use lattice_protocol::{Block, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -121,6 +121,10 @@ impl Source for Shared {
 
     fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>> {
         async { Ok(self.node.stake_proof()) }.boxed()
+    }
+
+    fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
+        async { Ok(self.node.settled().work_proof()) }.boxed()
     }
 
     /// Or else since it saw one become final.

@@ -20,7 +20,7 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode},
 };
 use lattice_node::Fork;
-use lattice_protocol::{Committee, StakeProof, era_of};
+use lattice_protocol::{Committee, StakeProof, WorkProof, era_of};
 use lattice_store::{Archive, Disk, StoreError};
 use parking_lot::Mutex;
 use std::{
@@ -224,6 +224,10 @@ impl Source for Follower {
 
     fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>> {
         self.openings.stakes.get(self).boxed()
+    }
+
+    fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
+        self.openings.work.get(self).boxed()
     }
 
     fn final_age(&self) -> Duration {

@@ -9,13 +9,14 @@ use lattice_api::{
     Source,
     wire::{ErrorBody, ErrorCode},
 };
-use lattice_protocol::{Finality, ProofError, SNAPSHOT_HEIGHTS, StakeProof, Succession};
+use lattice_protocol::{Finality, ProofError, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 
 #[derive(Default)]
 pub struct Openings {
     pub stakes: Latest<StakeProof>,
+    pub work: Latest<WorkProof>,
 }
 
 pub struct Latest<T>(Mutex<Option<T>>);
@@ -41,6 +42,22 @@ impl Opening for StakeProof {
 
     fn verify(&self, succession: &mut Succession) -> Result<(), ProofError> {
         succession.verify_stakes(self)
+    }
+}
+
+impl Opening for WorkProof {
+    const PATH: &str = "/v1/work";
+
+    fn under(self, finality: Finality) -> Self {
+        Self { finality, handovers: Vec::new(), ..self }
+    }
+
+    fn finality(&self) -> &Finality {
+        &self.finality
+    }
+
+    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError> {
+        succession.verify_work(self)
     }
 }
 

@@ -11,6 +11,7 @@ mod receipts;
 mod state;
 mod submit;
 mod verdicts;
+mod witness;
 
 pub use receipts::{CurrentQuery, closed_progress};
 pub use submit::closed_receipt;
@@ -65,6 +66,7 @@ where
         .routes(routes!(following::get_stretch))
         .routes(routes!(proofs::list_handovers))
         .routes(routes!(proofs::get_stakes))
+        .routes(routes!(proofs::get_work))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_live))
         .routes(routes!(get_openapi))
@@ -85,6 +87,7 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_health))
         .routes(routes!(node::get_metrics))
+        .routes(routes!(witness::submit_proof))
         .merge(proved())
 }
 

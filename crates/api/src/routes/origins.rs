@@ -12,7 +12,9 @@ use axum::{
 
 fn is_open(method: &[u8], path: &str) -> bool {
     match (method, path) {
-        (b"GET", "/v1/verdicts" | "/v1/events" | "/v1/handovers" | "/v1/stakes") => true,
+        (b"GET", "/v1/verdicts" | "/v1/events" | "/v1/handovers" | "/v1/stakes" | "/v1/work") => {
+            true
+        }
         (b"GET", _) => path.starts_with("/v1/verdicts/"),
         (b"POST", "/v1/blocks" | "/v1/reports") => true,
         _ => false,

@@ -1,4 +1,4 @@
-//! What a header's snapshot proves: the changes that end an era, and the stakes.
+//! What a header's snapshot proves: the changes that end an era, the stakes and the work.
 
 use super::{extract::Query, verdicts::ProofQuery};
 use crate::{
@@ -7,7 +7,7 @@ use crate::{
     wire::{ErrorBody, ErrorCode, HandoverPage},
 };
 use axum::{Json, extract::State};
-use lattice_protocol::StakeProof;
+use lattice_protocol::{StakeProof, WorkProof};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -50,6 +50,26 @@ pub async fn get_stakes(
     history()?;
     let mut proof = desk.source.stakes().await?.ok_or_else(|| {
         ErrorCode::NotFinal.because("stakes are proved every 64 heights, and have not been yet")
+    })?;
+    proof.handovers = history()?.carried(&proof.finality.header, query.known_handovers)?;
+    Ok(Json(proof))
+}
+
+/// Every operator's counts of work at the latest snapshot, with their proof
+#[utoipa::path(get, path = "/v1/work", tag = "ledger", params(ProofQuery),
+    responses(
+        (status = 200, description = "At most 64 heights old", body = WorkProof),
+        (status = 404, description = "`not-final`: there is no snapshot of protocol 5 yet", body = ErrorBody),
+    ),
+)]
+pub async fn get_work(
+    State(desk): State<Desk>,
+    Query(query): Query<ProofQuery>,
+) -> Result<Json<WorkProof>, ErrorBody> {
+    let history = || desk.source.serving(&|_| false);
+    history()?;
+    let mut proof = desk.source.work().await?.ok_or_else(|| {
+        ErrorCode::NotFinal.because("work is proved every 64 heights, and has not been yet")
     })?;
     proof.handovers = history()?.carried(&proof.finality.header, query.known_handovers)?;
     Ok(Json(proof))

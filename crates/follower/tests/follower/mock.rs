@@ -13,7 +13,7 @@ use lattice_api::{
 };
 use lattice_protocol::{
     Certificate, Change, Checkpoint, Committee, Digest, Finality, Genesis, Handover, Header, Rules,
-    Secret, StakeProof, Verdict, VoteKind,
+    Secret, StakeProof, Verdict, VoteKind, WorkProof,
 };
 use lattice_store::{Archive, Disk, StoredSuccession};
 use std::{
@@ -164,6 +164,10 @@ impl Source for Mock {
     }
 
     fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>> {
+        async { Ok(None) }.boxed()
+    }
+
+    fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
         async { Ok(None) }.boxed()
     }
 
