@@ -9,7 +9,7 @@ use lattice_api::{
     Source,
     wire::{ErrorBody, ErrorCode},
 };
-use lattice_protocol::{Finality, ProofError, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
+use lattice_protocol::{Finality, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 
@@ -26,7 +26,7 @@ pub trait Opening: Clone + DeserializeOwned {
     /// The same claim under another certificate, without handovers.
     fn under(self, finality: Finality) -> Self;
     fn finality(&self) -> &Finality;
-    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError>;
+    fn holds(&self, succession: &mut Succession) -> bool;
 }
 
 impl Opening for StakeProof {
@@ -40,8 +40,8 @@ impl Opening for StakeProof {
         &self.finality
     }
 
-    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError> {
-        succession.verify_stakes(self)
+    fn holds(&self, succession: &mut Succession) -> bool {
+        succession.verify_stakes(self).is_ok()
     }
 }
 
@@ -56,8 +56,8 @@ impl Opening for WorkProof {
         &self.finality
     }
 
-    fn verify(&self, succession: &mut Succession) -> Result<(), ProofError> {
-        succession.verify_work(self)
+    fn holds(&self, succession: &mut Succession) -> bool {
+        succession.verify_work(self).is_ok()
     }
 }
 
@@ -100,7 +100,7 @@ impl<T: Opening> Latest<T> {
             let (answer, held): (Result<T, Failure>, _) = (json(request).await, follower.held());
             let mut signers = Succession::new(held.succession.current().clone());
             let claim = answer.ok().zip(held.shown.clone()).map(|(it, shown)| it.under(shown));
-            if let Some(proved) = claim.filter(|claim| claim.verify(&mut signers).is_ok()) {
+            if let Some(proved) = claim.filter(|claim| claim.holds(&mut signers)) {
                 return Some(proved);
             }
         }
