@@ -44,7 +44,7 @@ pub(crate) fn of(
 /// Whether those who had given no reading at `since_us` have had their time. On slow heights a wait
 /// for the dead would cost the block its minute.
 pub(crate) fn has_waited(roster: &Roster, open: &OpenBlock, since_us: u64, now_us: u64) -> bool {
-    open.readings.len() == open.votes.len()
+    open.readings.len() == open.order.seats.count()
         || now_us >= since_us + PATIENCE_US
         || (now_us >= open.logged_us + PATIENCE_US
             // One that has only refused may still be running the block.
