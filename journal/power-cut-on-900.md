@@ -28,3 +28,17 @@ The other promises held in all four, and all 734 blocks of each got verdicts.
 Of the 48 to 54 s the hold is 30. Where the rest goes was not measured. With 20 validators the same run took 30.3 s in all, so the likely cause is 900 starts that share 32 cores.
 
 The row of 0.4.0 is one run, and no fair comparison: its virtual CPUs waited 1,270 s for their host, against under 3 s in the others.
+
+## Where the time went
+
+We ran the same scenario on 200 processes, and counted datagrams and CPU time each second. The processes were up within a second, so our guess above was wrong. The cost is the joining.
+It took 560,000 datagrams and 29 core-seconds, which is 14 datagrams for each pair of nodes. That grows with the square: 900 nodes need 20 times as much, or 18 s of 32 cores. Only then did the hold's 30 s begin.
+
+| Change | Gain |
+|---|---|
+| The hold counts from 3 s after a quorum with their own records has answered, if the node joins later than that | Whatever joining takes beyond that. A witness still has 33 s from when that quorum is up |
+| Count from any quorum's answers | Not built. Two nodes that had waited beside a wiped one would leave a third, restored later, no hold at all. So answers gained the standing `Listening` |
+| Ask again only those whose answer holds the node up, and eight others | None that we could measure at 200, where a round reaches everyone anyway: 610,000 datagrams on a far busier host. With more nodes than a round's 200, the questions now go to those that are needed |
+| Keep counts of the standings | Each message used to walk all answers several times. Not timed by itself |
+
+Of the 14 datagrams, 5 are questions, 4 are answers, and most of the rest appear by their size to be the link's pings and echoes. Two rounds of questions are the least that rule S4 allows.

@@ -27,3 +27,17 @@ torn write, which must not need an operator. And a file system may rewrite an ol
 **Tests.** `a_garbled_block_loses_no_save_that_has_returned` garbles every unsynced block after every write, through three cuts in a row, and its twin starts from the old layout.
 Both fail if a save writes both blocks before its sync, or always begins with the same one. The fault simulation now tears the record too.
 On real files, `strace` killed the first start on a record of 0.4.0 at each of its 38 writes, syncs, renames and unlinks. Every next start found the record intact.
+
+## A third block
+
+The case that was left is a forgotten vote on a node that calls itself intact, so we went back to it. No reader can tell rot from a torn write, but a writer can keep one rotten block from mattering.
+These are medians of 1,500 interleaved saves, timed as above.
+
+| A save | Time | A power cut, and then one block rots |
+|---|---|---|
+| One synced block and a mirror | 282 µs | One vote short |
+| Two syncs in turn | 554 µs | Loses nothing, but every height pays for a sync more |
+| Take any damaged block for doubt | Not built | Safe, but a torn write on a bare quorum would need an operator |
+| **Two blocks in one sync, and a mirror in a third** | 291 µs | Loses nothing |
+
+It now takes a power cut and damage to both synced blocks, which is one rollback within the fault budget. The test is `nor_does_a_block_that_rots_after_a_power_cut_has_lost_all_that_was_not_synced`.
