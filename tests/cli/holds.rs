@@ -154,7 +154,10 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
     let (network, (salt, result)) =
         (homes.client(0).status().await.unwrap().network, <_>::default());
     let block = producer.sign(&network, Block { shard: 0, slot: 2, units: 9, salt, result });
-    homes.client(0).submit_block(&block).await.unwrap();
+    assert!(
+        homes.client(0).submit_block(&block).await.is_err(),
+        "it is passed on, with no receipt"
+    );
     await_hold(&homes, 16).await;
     homes.kill(3);
     homes.until(0, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
@@ -186,12 +189,14 @@ async fn no_network_is_continued_unawares_from_a_folder_that_has_lost_verdicts()
     homes.decide(1).await;
     let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 16;
     homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("cp -r 0/data cut; : > cut/verdicts");
+    let continued = "genesis --continue genesis.json --data cut --out";
+    homes.start(0);
+    homes.until(0, async |api| Some(api.status().await.is_ok())).await;
+    homes.folder.run(&format!("{continued} beside --ask {}", homes.address(0)), 0);
     homes.kill(0);
-    homes.until(1, async |api| Some(api.status().await.ok()?.height >= archived + 8)).await;
     homes.shell(": > 0/data/verdicts");
-    let continued = "genesis --continue genesis.json --data 0/data --out";
-    homes.folder.run(&format!("{continued} beside --ask {}", homes.address(1)), 0);
-    (1..4).for_each(|node| homes.kill(node));
     homes.start(0);
     homes.until(0, async |api| Some(api.status().await.is_ok())).await;
     let alone = format!("{continued} alone --ask {}", homes.address(0));
