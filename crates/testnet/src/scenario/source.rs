@@ -89,6 +89,9 @@ impl Scenario {
             let work = u64::from(before.shards) * u64::from(before.backers + before.checkers);
             let shards = scale(work) / u64::from(rules.backers + rules.checkers);
             rules.shards = shards.clamp(1, before.shards.into()) as u16;
+            // Rounding down leaves a shard that is not idle.
+            let idle = u32::from(self.traffic.idle_shards) * u32::from(rules.shards);
+            self.traffic.idle_shards = (idle / u32::from(before.shards)) as u16;
         }
         for group in self.groups.values_mut() {
             group.count = (scale(group.count.into()) as u16).max(group.count.min(1));

@@ -114,6 +114,13 @@ fn a_resized_third_is_still_at_most_a_third() {
 }
 
 #[test]
+fn a_shrunken_network_keeps_its_share_of_idle_shards() {
+    let mut scenario = BuiltIn::find("large-calm").unwrap().scenario();
+    scenario.resize(40).unwrap();
+    assert_eq!((scenario.rules.shards, scenario.traffic.idle_shards), (42, 13));
+}
+
+#[test]
 fn a_shortened_scenario_ends_its_faults() {
     let mut scenario = BuiltIn::find("chaos").unwrap().scenario();
     scenario.end_at(Duration::from_secs(50));

@@ -1,0 +1,42 @@
+"""Prints, for each scenario, the figures of a real run beside the simulator's.
+
+python compare.py target/release/lattice far.toml lossy.toml
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from typing import Any
+
+FIGURES = [
+    "height_s",
+    "undisputed_wait_s.p50",
+    "undisputed_wait_s.p99",
+    "disputed_wait_s.p50",
+    "disputed_wait_s.p99",
+    "entries_per_block",
+    "peak_sent_mbit.leader",
+    "node_received_kib_per_s.median",
+    "node_cpu_ms_per_s.median",
+]
+
+
+def summary(*command: str) -> Any:
+    return json.loads(subprocess.run([*command, "--json"], capture_output=True, check=False).stdout)
+
+
+def figure(summary: Any, path: str) -> str:
+    for key in path.split("."):
+        summary = summary and summary[key]
+    return "-" if summary is None else f"{summary:.3g}"
+
+
+lattice, *scenarios = sys.argv[1:]
+for scenario in scenarios:
+    with tempfile.TemporaryDirectory() as out:
+        real = summary(lattice, "run", scenario, "--cpu-share", "0.005", "--out", out)
+    simulated = summary(lattice, "sim", scenario)
+    cells = [f"{figure(real, path)} / {figure(simulated, path)}" for path in FIGURES]
+    outcome = ["held" if real["promises_held"] else "BROKEN", str(real["dropped_by_uplinks"])]
+    print("|", " | ".join([real["scenario"], *cells, *outcome]), "|", flush=True)
