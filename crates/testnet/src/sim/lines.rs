@@ -4,6 +4,7 @@
 mod collecting;
 mod costs;
 mod meter;
+mod patience;
 mod spreading;
 mod wires;
 
@@ -13,21 +14,21 @@ use super::{
     network::{Network, Offer, Opening, Term},
 };
 use crate::{plan::Plan, records::Measurements};
-use collecting::Collection;
+use collecting::{Certified, Collection};
 use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
-use lattice_ordering::timers::{
-    BRISK_VIEW, LONGEST_TERM_US, MAX_STRETCH_IF_LATE, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE,
-    STRETCH_IF_LATE, STRETCH_IF_SILENT, VIEW_TIMEOUT,
+use lattice_ordering::{
+    Shape,
+    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS},
 };
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Entry, Signers, ValidatorId};
+use patience::Patience;
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use spreading::Spread;
 use std::sync::Arc;
 use wires::Wires;
 
-/// Of each prod after the first.
-const PROD_COPIES: usize = 3;
 /// Until a sender repeats an entry that its leader has not logged.
 const RESEND_US: u64 = 700_000;
 const MOST_RESENDS: u64 = 100;
@@ -48,15 +49,7 @@ pub(super) struct Lines {
     final_us: u64,
     /// What the next leader spends on asking for locks, after a failed term.
     poll_us: u64,
-    /// What failed terms have added to the timeouts.
-    stretch_us: u64,
-}
-
-/// A round of votes that made a certificate.
-struct Certified {
-    at_us: u64,
-    /// By validator: when it had checked the certificate.
-    known_us: Vec<Option<u64>>,
+    patience: Patience,
 }
 
 fn keep_sooner(time_us: &mut Option<u64>, other_us: Option<u64>) {
@@ -81,7 +74,7 @@ impl Lines {
             opened_us: zeros,
             final_us: 0,
             poll_us: 0,
-            stretch_us: 0,
+            patience: Patience::new(),
         }
     }
 
@@ -89,6 +82,8 @@ impl Lines {
         all.clone_into(&mut self.wires.conditions);
         self.present = self.wires.everyone().filter(|&it| self.wires.is_up(it)).collect();
         self.poll_us = 0;
+        let voter = self.someone();
+        self.patience.measure(self.wires.usual_round_trip_us(voter));
     }
 
     /// Anyone, while nobody takes part.
@@ -96,80 +91,44 @@ impl Lines {
         self.present.choose(&mut self.wires.rng).copied().unwrap_or_default()
     }
 
-    /// The median over its peers, by which it sets its timers.
-    fn usual_round_trip_us(&self, from: ValidatorId) -> u64 {
-        let trips = self.present.iter().map(|&peer| self.wires.round_trip_us(from, peer));
-        nth_soonest(&mut Vec::from_iter(trips), self.present.len() / 2 + 1).unwrap_or_default()
-    }
-
-    /// What a voter measures that a view needs.
-    fn measured_view_us(&mut self) -> u64 {
-        let voter = self.someone();
-        2 * self.usual_round_trip_us(voter) + 3 * SYNC_US
-    }
-
-    /// Prods from `from_us` on, until there is a certificate or it is `until_us`. `help` is told of
-    /// those whom each round of prods finds unable to vote.
-    fn collect(
-        &mut self,
-        (collector, votes): (ValidatorId, &mut Collection),
-        (from_us, until_us): (u64, u64),
-        mut help: impl FnMut(&mut Wires, &mut Collection, Vec<(ValidatorId, u64)>),
-    ) -> Option<Certified> {
-        let pause_us = micros(PROD_EVERY).max(self.usual_round_trip_us(collector) / 2);
-        let first_us = from_us + pause_us + self.wires.rng.random_range(0..micros(TICK));
-        let mut now_us = first_us;
-        loop {
-            let quorum_us = votes.quorum_us(&self.wires);
-            if let Some(at_us) = quorum_us.filter(|&at_us| at_us <= now_us.min(until_us)) {
-                return Some(Certified { at_us, known_us: votes.announce(&mut self.wires, at_us) });
-            }
-            if now_us >= until_us {
-                return None;
-            }
-            let copies = if now_us == first_us { 1 } else { PROD_COPIES };
-            let unready = votes.prod(&mut self.wires, copies, now_us);
-            help(&mut self.wires, votes, unready);
-            now_us += pause_us.next_multiple_of(micros(TICK));
-        }
-    }
-
     /// Spreads a proposal and collects the votes on it. Also returns when each had applied it.
     fn notarize(
         &mut self,
-        leader: ValidatorId,
-        (bytes, check_us): (usize, u64),
-        now_us: u64,
-        deadline_us: u64,
+        (leader, mut spread): (ValidatorId, Spread),
+        check_us: u64,
+        (now_us, deadline_us): (u64, u64),
     ) -> Option<(Certified, Vec<Option<u64>>)> {
-        let mut seen_us = vec![None; self.seen_us.len()];
-        seen_us[usize::from(leader)] = Some(now_us);
-        let spread = |wires: &mut Wires, seen_us: &mut [_], to: (&[_], &[_]), at_us| {
-            let arrivals = spreading::spread(wires, leader, to, bytes, at_us);
-            for (seen_us, arrives_us) in seen_us.iter_mut().zip(arrivals) {
-                keep_sooner(seen_us, arrives_us.map(|at_us| at_us + check_us));
-            }
+        let wires = &mut self.wires;
+        let seen_us = |spread: &mut Spread| {
+            let mut seen_us = Vec::from_iter(spread.arrivals_us().map(|it| Some(it? + check_us)));
+            seen_us[usize::from(leader)] = Some(now_us);
+            seen_us
         };
-        let others = Vec::from_iter(self.wires.everyone().filter(|&it| it != leader));
-        spread(&mut self.wires, &mut seen_us, (&others, &self.signers), now_us);
-        let mut votes = Collection::new(&self.wires, leader);
-        votes.vote(&mut self.wires, &seen_us);
-        let resend = |wires: &mut Wires,
-                      votes: &mut Collection,
-                      unready: Vec<(ValidatorId, u64)>| {
-            let lacking = unready.into_iter().filter(|&(it, _)| seen_us[usize::from(it)].is_none());
+        let mut votes = Collection::new(wires, leader);
+        spread.send_to_all(wires, &self.signers, now_us);
+        votes.vote(wires, &seen_us(&mut spread));
+
+        let busy_us = spread.busy_us(wires);
+        let grace_us = busy_us.map_or(0, |busy_us| busy_us + wires.usual_round_trip_us(leader) / 2);
+        let pause_us = self.patience.answer_us().max(busy_us.unwrap_or_default());
+        let (mut requests, mut sent_us) = (Vec::new(), now_us);
+        let resend = |wires: &mut Wires, votes: &mut Collection, unready: Vec<_>, until_us| {
             let ask = |(peer, at_us)| Some((peer, wires.send(peer, leader, REQUEST_BYTES, at_us)?));
-            let asked = std::collections::BTreeMap::from_iter(lacking.filter_map(ask));
-            if let Some(&at_us) = asked.values().max() {
-                let (peers, voters) =
-                    (Vec::from_iter(asked.into_keys()), votes.voters(wires, at_us));
-                spread(wires, &mut seen_us, (&peers, &voters), at_us);
-                votes.vote(wires, &seen_us);
+            requests.extend(unready.into_iter().filter_map(ask));
+            while let Some(first_us) = requests.iter().map(|&(_, at_us)| at_us).min()
+                && let due_us = first_us.max(sent_us + pause_us).next_multiple_of(micros(TICK))
+                && due_us < votes.quorum_us(wires).unwrap_or(until_us).min(until_us)
+            {
+                let heard = requests.extract_if(.., |&mut (_, at_us)| at_us <= due_us);
+                let wanting = Signers::from_iter(heard.map(|(peer, _)| peer));
+                spread.send_again(wires, wanting, &votes.voters(wires, due_us), due_us);
+                votes.vote(wires, &seen_us(&mut spread));
+                sent_us = due_us;
             }
         };
-        let notarized = self.collect((leader, &mut votes), (now_us, deadline_us), resend)?;
-        self.signers = votes.voters(&self.wires, notarized.at_us);
-        Some((notarized, seen_us))
+        let notarized = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
+        self.signers = votes.voters(wires, notarized.at_us);
+        Some((notarized, seen_us(&mut spread)))
     }
 
     /// A validator that the proposal has missed fetches it from a signer, once it has the certificate.
@@ -196,7 +155,7 @@ impl Lines {
         let mut votes = Collection::new(&self.wires, leader);
         votes.vote(&mut self.wires, &ready_us);
         let until_us = notarized_us + micros(PRODDING_LASTS);
-        let finalized = self.collect((leader, &mut votes), (notarized_us, until_us), |_, _, _| {});
+        let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
         // A later height's finalization covers one that fails, or that misses the watched nodes.
         let Some(Certified { at_us, known_us }) = finalized else { return until_us };
         let watched = (0..WATCHED_NODES).filter_map(|_| known_us[usize::from(self.someone())]);
@@ -205,12 +164,10 @@ impl Lines {
 
     /// Voters give the term up at `at_us`. Their votes and the certificate take a round trip, and the
     /// next leader's poll another.
-    fn fail_term(&mut self, now_us: u64, at_us: u64, stretch_us: u64) {
-        let voter = self.someone();
-        let round_trip_us = self.usual_round_trip_us(voter);
-        self.idle(now_us, at_us.max(now_us) + round_trip_us);
-        self.poll_us = micros(POLL) + round_trip_us + self.stretch_us / 2;
-        self.stretch_us = micros(MAX_STRETCH_IF_LATE).min(self.stretch_us + stretch_us);
+    fn fail_term(&mut self, now_us: u64, at_us: u64, is_leader_alive: bool) {
+        self.idle(now_us, at_us.max(now_us) + self.patience.round_trip_us());
+        self.patience.give_up(is_leader_alive);
+        self.poll_us = micros(POLL) + self.patience.answer_us();
     }
 
     /// No batch comes from `now_us` until `until_us`.
@@ -245,12 +202,18 @@ impl Network for Lines {
         self.persist(sender, leader, costs::entry_bytes(entry), sent_us)
     }
 
-    fn redeliver(&mut self, offers: &mut [Offer], leader: ValidatorId, rng: &mut ChaCha8Rng) {
+    fn begin_term(&mut self, offers: &mut [Offer], leader: ValidatorId, rng: &mut ChaCha8Rng) {
+        self.patience.begin_term(self.view_began_us());
         self.led_from_us.clone_from(&self.seen_us);
         for Offer { entry, made_us, waits_from_us, arrives_us } in offers {
             *arrives_us = self.deliver(*made_us, entry, Condition::default(), Some(leader), rng);
             *waits_from_us = (*arrives_us).min(*waits_from_us);
         }
+    }
+
+    fn room(&self, leader: ValidatorId) -> usize {
+        let bytes = Shape::longest_in_time(self.seen_us.len(), self.wires.assumed_line(leader));
+        lattice_node::entries_in(bytes)
     }
 
     fn propose(
@@ -263,14 +226,13 @@ impl Network for Lines {
         self.begin_view(all);
         self.wires.meter.fold_the_past(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
-        let (check_us, began_us) = (costs::batch_us(entries.len()), self.view_began_us());
-        let patience_us =
-            micros(VIEW_TIMEOUT) + 3 * self.stretch_us / 2 + 2 * self.measured_view_us();
-        let deadline_us = began_us + patience_us;
-        let Some((notarized, seen_us)) =
-            self.notarize(leader, (bytes, check_us), now_us + check_us, deadline_us)
-        else {
-            self.fail_term(now_us, deadline_us, micros(STRETCH_IF_SILENT + STRETCH_IF_LATE));
+        let (spread, check_us) =
+            (Spread::new(&self.wires, leader, bytes), costs::batch_us(entries.len()));
+        let deadline_us =
+            self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
+        let times_us = (now_us + check_us, deadline_us);
+        let Some((notarized, seen_us)) = self.notarize((leader, spread), check_us, times_us) else {
+            self.fail_term(now_us, deadline_us, true);
             return false;
         };
         for (validator, (seen_us, known_us)) in
@@ -287,16 +249,14 @@ impl Network for Lines {
         }
         let work_us = check_us + 2 * (costs::SIGN_VOTE_US + costs::CERTIFICATE_US);
         self.present.iter().for_each(|&it| self.wires.meter.note_work(it, work_us));
-        let needed_us = notarized.at_us.saturating_sub(began_us + micros(BRISK_VIEW));
-        self.stretch_us = needed_us.clamp(3 * self.stretch_us / 4, self.stretch_us);
+        self.patience.note_notarization(self.view_began_us());
         self.final_us = self.finalize(leader, notarized.at_us).max(self.final_us);
         true
     }
 
     fn lose_leader(&mut self, now_us: u64, all: &[Condition]) -> bool {
         self.begin_view(all);
-        let patience_us = micros(SILENCE) + self.stretch_us + self.measured_view_us();
-        self.fail_term(now_us, self.view_began_us() + patience_us, micros(STRETCH_IF_SILENT));
+        self.fail_term(now_us, self.patience.deadline_us(), false);
         false
     }
 
@@ -319,7 +279,7 @@ impl Network for Lines {
     }
 
     fn is_spent(&self, term: &Term) -> bool {
-        term.steps_us[1..].iter().sum::<u64>() >= LONGEST_TERM_US
+        term.steps_us[1..].iter().sum::<u64>() >= self.patience.longest_term_us()
     }
 
     fn opening(&self, term: &Term, _: &[Condition]) -> Opening {

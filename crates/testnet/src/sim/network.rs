@@ -50,7 +50,12 @@ pub(super) trait Network {
     ) -> u64;
 
     /// Gives a new leader what its predecessors have not logged.
-    fn redeliver(&mut self, _offers: &mut [Offer], _leader: ValidatorId, _rng: &mut ChaCha8Rng) {}
+    fn begin_term(&mut self, _offers: &mut [Offer], _leader: ValidatorId, _rng: &mut ChaCha8Rng) {}
+
+    /// The most entries that the leader's line carries in time.
+    fn room(&self, _leader: ValidatorId) -> usize {
+        usize::MAX
+    }
 
     /// Whether the batch is notarized. If not, the term has failed.
     fn propose(

@@ -5,7 +5,19 @@ use super::{
     keep_sooner, nth_soonest,
     wires::Wires,
 };
+use crate::sim::micros;
+use lattice_link::timers::TICK;
+use lattice_ordering::{MOST_COPIES, timers::PROD_EVERY};
 use lattice_protocol::ValidatorId;
+use rand::RngExt;
+use std::ops::Range;
+
+/// A round of votes that made a certificate.
+pub(super) struct Certified {
+    pub at_us: u64,
+    /// By validator: when it had checked the certificate.
+    pub known_us: Vec<Option<u64>>,
+}
 
 pub(super) struct Collection {
     collector: ValidatorId,
@@ -20,15 +32,42 @@ impl Collection {
         Self { collector, cast_us: none.clone(), heard_us: none }
     }
 
-    /// Each validator that has not voted does so once it is ready.
+    /// Each validator votes once it is ready, unless it has done so by then.
     pub fn vote(&mut self, wires: &mut Wires, ready_us: &[Option<u64>]) {
         for (voter, &ready_us) in (0..).zip(ready_us) {
             let index = usize::from(voter);
-            if let (Some(ready_us), None) = (ready_us, self.cast_us[index]) {
-                let cast_us = ready_us + SIGN_VOTE_US + SYNC_US;
+            if let Some(cast_us) = ready_us.map(|ready_us| ready_us + SIGN_VOTE_US + SYNC_US)
+                && self.cast_us[index].is_none_or(|earlier_us| cast_us < earlier_us)
+            {
                 self.cast_us[index] = Some(cast_us);
-                self.heard_us[index] = wires.send(voter, self.collector, VOTE_BYTES, cast_us);
+                let heard_us = wires.send(voter, self.collector, VOTE_BYTES, cast_us);
+                keep_sooner(&mut self.heard_us[index], heard_us);
             }
+        }
+    }
+
+    /// Prods throughout `span_us`, until there is a certificate. After each round of prods, `help` is
+    /// told who could not vote and when each was prodded, and when the next round is.
+    pub fn collect(
+        &mut self,
+        wires: &mut Wires,
+        span_us: Range<u64>,
+        mut help: impl FnMut(&mut Wires, &mut Self, Vec<(ValidatorId, u64)>, u64),
+    ) -> Option<Certified> {
+        let pause_us = micros(PROD_EVERY).max(wires.usual_round_trip_us(self.collector) / 2);
+        let first_us = span_us.start + pause_us + wires.rng.random_range(0..micros(TICK));
+        let mut now_us = first_us;
+        loop {
+            if let Some(at_us) = self.quorum_us(wires).filter(|&it| it <= now_us.min(span_us.end)) {
+                return Some(Certified { at_us, known_us: self.announce(wires, at_us) });
+            }
+            if now_us >= span_us.end {
+                return None;
+            }
+            let unready =
+                self.prod(wires, if now_us == first_us { 1 } else { MOST_COPIES }, now_us);
+            now_us += pause_us.next_multiple_of(micros(TICK));
+            help(wires, self, unready, now_us);
         }
     }
 
@@ -47,12 +86,7 @@ impl Collection {
     }
 
     /// Those who have voted send their votes again. Returns the others, and when each is prodded.
-    pub fn prod(
-        &mut self,
-        wires: &mut Wires,
-        copies: usize,
-        now_us: u64,
-    ) -> Vec<(ValidatorId, u64)> {
+    fn prod(&mut self, wires: &mut Wires, copies: usize, now_us: u64) -> Vec<(ValidatorId, u64)> {
         let silent = Vec::from_iter(wires.everyone().filter(|&it| !self.has_heard(it, now_us)));
         // While most are silent they are more likely busy, and each gets one prod.
         let is_few = 3 * silent.len() <= 2 * wires.everyone().len();
@@ -72,7 +106,7 @@ impl Collection {
     }
 
     /// Sends the certificate to all. Returns when each has checked it.
-    pub fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
+    fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
         let arrivals = wires.broadcast(self.collector, wires.everyone(), bytes, now_us);

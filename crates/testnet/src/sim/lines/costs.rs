@@ -2,28 +2,24 @@
 //! of an AMD EPYC with IFMA, and hold for every scenario (`journal/lines-in-the-simulator.md`).
 
 use lattice_protocol::{Entry, Rules};
-use std::collections::BTreeSet;
 
-/// A batch names each block once.
-const BLOCK_NAME_BYTES: usize = 35;
 /// A ballot and its BLS signature.
 pub const VOTE_BYTES: usize = 90;
 /// A prod, or a request for a proposal.
 pub const REQUEST_BYTES: usize = 6;
+/// The header, the ticket, the beacon and the signed ballot.
+const PROPOSAL_HEADER_BYTES: usize = 450;
+/// The ticket, the route and the leader's signature.
+pub const PIECE_HEADER_BYTES: usize = 400;
 
 /// A vote's worth, and a bit for each signer.
 pub fn certificate_bytes(rules: &Rules) -> usize {
     VOTE_BYTES + usize::from(rules.validators).div_ceil(8)
 }
 
-/// The body, with the header, the ticket, the signed ballot and the parent's certificate.
+/// It includes the parent's certificate.
 pub fn proposal_bytes(rules: &Rules, entries: &[Entry]) -> usize {
-    let blocks = BTreeSet::from_iter(entries.iter().filter_map(Entry::subject));
-    let named = entries.iter().filter(|it| it.validator().and(it.subject()).is_some()).count();
-    let whole: usize = entries.iter().map(entry_bytes).sum();
-    whole + BLOCK_NAME_BYTES * blocks.len() - BLOCK_NAME_BYTES * named
-        + 350
-        + certificate_bytes(rules)
+    lattice_node::body_bytes(entries) + PROPOSAL_HEADER_BYTES + certificate_bytes(rules)
 }
 
 /// Sent by itself, and so with its block's full name.
@@ -39,6 +35,8 @@ pub const DATAGRAM_US: u64 = 2;
 pub const ENTRY_US: u64 = 8;
 /// What an empty batch costs besides.
 pub const BATCH_US: u64 = 500;
+/// Checking the leader's signature on a proposal or a piece.
+pub const PIECE_US: u64 = 60;
 pub const SIGN_VOTE_US: u64 = 250;
 /// A pairing check.
 pub const CERTIFICATE_US: u64 = 1300;

@@ -1,51 +1,92 @@
-//! A proposal's way from its leader to the others.
+//! A proposal's way from its leader to the others, in the shape and on the routes that nodes choose.
 
-use super::wires::Wires;
-use lattice_protocol::ValidatorId;
+use super::{
+    costs::{PIECE_HEADER_BYTES, PIECE_US},
+    keep_sooner, nth_soonest,
+    wires::Wires,
+};
+use crate::sim::micros;
+use lattice_ordering::{Route, Shape};
+use lattice_protocol::{Signers, ValidatorId};
 use rand::seq::SliceRandom;
 
-/// The most that one validator sends for one duty.
-const BURST_BYTES: usize = 500_000;
-const PIECE_PROOF_BYTES: usize = 300;
-
-/// When each of `peers` has the proposal, by validator. `helpers` were up a moment ago, as far as
-/// the leader knows, and take the duties in turn.
-pub(super) fn spread(
-    wires: &mut Wires,
+pub(super) struct Spread {
     leader: ValidatorId,
-    (peers, helpers): (&[ValidatorId], &[ValidatorId]),
-    bytes: usize,
-    now_us: u64,
-) -> Vec<Option<u64>> {
-    let width = wires.everyone().len().isqrt() + 1;
-    let needed =
-        if bytes * width <= 2 * BURST_BYTES { 1 } else { (bytes * width).div_ceil(BURST_BYTES) };
-    let (sent, piece_bytes) = match needed {
-        1 => (1, bytes),
-        _ => ((3 * needed).div_ceil(2), bytes / needed + PIECE_PROOF_BYTES),
-    };
-    let mut helpers = Vec::from_iter(helpers.iter().copied().filter(|&it| it != leader));
-    helpers.shuffle(&mut wires.rng);
-    let mut duties = helpers.into_iter().cycle();
-    let mut next_helper = || duties.next().unwrap_or(leader);
-    let mut arrivals = vec![Vec::new(); wires.everyone().len()];
-    for _ in 0..sent {
-        let mut has_piece = vec![None; arrivals.len()];
-        let mut pass = |from, to: ValidatorId, at_us| {
-            let arrives_us = wires.queue(from, to, piece_bytes, at_us);
-            super::keep_sooner(&mut has_piece[usize::from(to)], arrives_us);
-            arrives_us
-        };
-        let carrier = if needed == 1 { leader } else { next_helper() };
-        let carried_us =
-            if carrier == leader { Some(now_us) } else { pass(leader, carrier, now_us) };
-        let Some(carried_us) = carried_us else { continue };
-        for share in peers.chunks(width) {
-            let relay = next_helper();
-            let Some(relayed_us) = pass(carrier, relay, carried_us) else { continue };
-            share.iter().for_each(|&peer| _ = pass(relay, peer, relayed_us));
-        }
-        arrivals.iter_mut().zip(has_piece).for_each(|(pieces, this)| pieces.extend(this));
+    shape: Shape,
+    /// By validator: when each piece that is under way will have come.
+    pieces_us: Vec<Vec<u64>>,
+}
+
+impl Spread {
+    pub fn new(wires: &Wires, leader: ValidatorId, bytes: usize) -> Self {
+        let validators = wires.everyone().len();
+        let shape = Shape::of(bytes, validators, wires.assumed_line(leader), wires.loss(leader));
+        Self { leader, shape, pieces_us: vec![Vec::new(); validators] }
     }
-    arrivals.iter_mut().map(|pieces| super::nth_soonest(pieces, needed)).collect()
+
+    /// For how long its leader expects pieces to keep the lines busy. `None` if it goes whole.
+    pub fn busy_us(&self, wires: &Wires) -> Option<u64> {
+        let time = self.shape.time_on(wires.assumed_line(self.leader));
+        (!self.shape.is_whole()).then(|| micros(time))
+    }
+
+    /// `helpers` were up a moment ago, as far as the leader knows.
+    pub fn send_to_all(&mut self, wires: &mut Wires, helpers: &[ValidatorId], now_us: u64) {
+        let others = wires.everyone().filter(|&it| it != self.leader).collect();
+        self.send(wires, self.shape.sent, others, helpers, now_us);
+    }
+
+    pub fn send_again(
+        &mut self,
+        wires: &mut Wires,
+        to: Signers,
+        voters: &[ValidatorId],
+        now_us: u64,
+    ) {
+        self.send(wires, self.shape.needed, to, voters, now_us);
+    }
+
+    /// By validator: when it has the proposal, if enough is under way.
+    pub fn arrivals_us(&mut self) -> impl Iterator<Item = Option<u64>> {
+        self.pieces_us.iter_mut().map(|pieces_us| nth_soonest(pieces_us, self.shape.needed))
+    }
+
+    fn send(
+        &mut self,
+        wires: &mut Wires,
+        count: usize,
+        audience: Signers,
+        best: &[ValidatorId],
+        now_us: u64,
+    ) {
+        let mut helpers = Vec::from_iter(best.iter().copied().filter(|&it| it != self.leader));
+        helpers.shuffle(&mut wires.rng);
+        if helpers.len() < self.shape.width {
+            helpers.extend(audience.iter().filter(|peer| !best.contains(peer)));
+        }
+        for mut route in Route::plan(count, &helpers, audience, self.shape.width) {
+            if self.shape.is_whole() {
+                route.carrier = self.leader;
+            }
+            self.follow(wires, &route, now_us);
+        }
+    }
+
+    fn follow(&mut self, wires: &mut Wires, route: &Route, now_us: u64) {
+        let bytes =
+            self.shape.piece_bytes + if self.shape.is_whole() { 0 } else { PIECE_HEADER_BYTES };
+        let mut has_us = vec![None; self.pieces_us.len()];
+        let mut pass = |from, to: ValidatorId, at_us| {
+            let checked_us = wires.queue(from, to, bytes, at_us)? + PIECE_US;
+            wires.meter.note_work(to, PIECE_US);
+            keep_sooner(&mut has_us[usize::from(to)], Some(checked_us));
+            Some((to, checked_us))
+        };
+        let mut senders = Vec::from_iter(pass(self.leader, route.carrier, now_us));
+        while let Some((from, at_us)) = senders.pop() {
+            let reached = route.after(from).into_iter().filter_map(|to| pass(from, to, at_us));
+            senders.extend(reached.filter(|(to, _)| route.relays.contains(to)));
+        }
+        self.pieces_us.iter_mut().zip(has_us).for_each(|(pieces_us, this)| pieces_us.extend(this));
+    }
 }

@@ -3,22 +3,26 @@
 use super::{
     costs::{DATAGRAM_US, MESSAGE_US},
     meter::Meter,
+    nth_soonest,
 };
 use crate::{
     plan::{PACKET_HEADER_BYTES, Plan},
     records::Flow,
     sim::{faults::Condition, micros},
 };
-use lattice_link::{DATAGRAM_BYTES, timers::TICK};
+use lattice_link::{DATAGRAM_BYTES, PAYLOAD_BYTES, timers::TICK, wire_bytes};
+use lattice_ordering::ORDINARY_LINE;
 use lattice_protocol::ValidatorId;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::sync::Arc;
 
-/// What the link adds to each fragment of a message.
-const ENVELOPE_BYTES: usize = 46;
+/// The part of its line that the link uses.
+const PACED_SHARE: f64 = 0.95;
 /// A receiver asks this often for a message's missing fragments.
 const MOST_REPAIRS: usize = 16;
+/// A repair of so few fragments has two copies of each.
+const MOST_SENT_TWICE: usize = 8;
 
 pub(super) struct Wires {
     pub plan: Arc<Plan>,
@@ -30,11 +34,11 @@ pub(super) struct Wires {
 }
 
 fn datagrams(bytes: usize) -> usize {
-    bytes.div_ceil(DATAGRAM_BYTES - ENVELOPE_BYTES)
+    bytes.div_ceil(PAYLOAD_BYTES)
 }
 
 fn bytes_on_line(bytes: usize) -> usize {
-    bytes + datagrams(bytes) * (ENVELOPE_BYTES + PACKET_HEADER_BYTES)
+    bytes + datagrams(bytes) * (DATAGRAM_BYTES - PAYLOAD_BYTES + PACKET_HEADER_BYTES)
 }
 
 fn handling_us(bytes: usize) -> u64 {
@@ -70,11 +74,35 @@ impl Wires {
         self.delay_us(from, to) + self.delay_us(to, from)
     }
 
-    /// The line or the CPU sets it, whichever is slower.
-    pub fn sending_us(&self, from: ValidatorId, bytes: usize) -> u64 {
-        let uplink = self.plan.lines.uplink(from);
-        let line_us = uplink.map_or(0.0, |it| 1e6 * bytes_on_line(bytes) as f64 / it.bytes_per_s);
-        (line_us as u64).max(handling_us(bytes))
+    /// The median over its peers, by which it sets its timers.
+    pub fn usual_round_trip_us(&self, from: ValidatorId) -> u64 {
+        let peers = self.everyone().filter(|&peer| self.is_up(peer));
+        let mut trips_us = Vec::from_iter(peers.map(|peer| self.round_trip_us(from, peer)));
+        let middle = trips_us.len() / 2 + 1;
+        nth_soonest(&mut trips_us, middle).unwrap_or_default()
+    }
+
+    /// The bytes a second at which its link sends. It is taken to have measured its line already.
+    fn pace(&self, validator: ValidatorId) -> f64 {
+        let uplink = self.plan.lines.uplink(validator);
+        PACED_SHARE * uplink.map_or(ORDINARY_LINE, |it| it.bytes_per_s.min(ORDINARY_LINE))
+    }
+
+    /// What it shapes its proposals for. Only a line of under half the ordinary rate counts as thin.
+    pub fn assumed_line(&self, validator: ValidatorId) -> f64 {
+        let pace = self.pace(validator);
+        if pace < PACED_SHARE * ORDINARY_LINE / 2.0 { pace } else { ORDINARY_LINE }
+    }
+
+    /// The share of its datagrams that never arrive.
+    pub fn loss(&self, from: ValidatorId) -> f64 {
+        1.0 - (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss)
+    }
+
+    /// The link's pace or the CPU sets it, whichever is slower.
+    fn sending_us(&self, from: ValidatorId, bytes: usize) -> u64 {
+        let paced_us = 1e6 * wire_bytes(bytes) as f64 / self.pace(from);
+        (paced_us as u64).max(handling_us(bytes))
     }
 
     /// Sends a message ahead of what is queued. Returns when it is whole at `to`, if ever.
@@ -109,6 +137,9 @@ impl Wires {
         bytes: usize,
         at_us: u64,
     ) -> Option<u64> {
+        if from == to {
+            return Some(at_us);
+        }
         let begins_us = at_us.max(self.free_us[usize::from(from)]);
         self.free_us[usize::from(from)] = begins_us + self.sending_us(from, bytes);
         self.send(from, to, bytes, begins_us)
@@ -139,12 +170,10 @@ impl Wires {
     }
 
     fn lost_of(&mut self, from: ValidatorId, datagrams: usize) -> usize {
-        let arriving =
-            (1.0 - self.plan.lines.loss) * (1.0 - self.conditions[usize::from(from)].loss);
-        if arriving == 1.0 {
-            return 0;
+        match self.loss(from) {
+            0.0 => 0,
+            loss => (0..datagrams).filter(|_| self.rng.random_bool(loss)).count(),
         }
-        (0..datagrams).filter(|_| !self.rng.random_bool(arriving)).count()
     }
 
     /// The receiver asks for what it lacks on the first tick after one of quiet.
@@ -158,10 +187,13 @@ impl Wires {
         for _ in 0..MOST_REPAIRS {
             now_us += self.rng.random_range(micros(TICK)..2 * micros(TICK));
             if self.lost_of(to, 1) == 0 {
-                let bytes = missing * (DATAGRAM_BYTES - ENVELOPE_BYTES);
+                let copies = if missing <= MOST_SENT_TWICE { 2 } else { 1 };
+                let bytes = copies * missing * PAYLOAD_BYTES;
                 self.note(from, |flow| &mut flow.sent, bytes, now_us);
                 now_us += self.round_trip_us(from, to) + self.sending_us(from, bytes);
-                missing = self.lost_of(from, missing);
+                for _ in 0..copies {
+                    missing = self.lost_of(from, missing);
+                }
             }
             if missing == 0 {
                 return Some(now_us);
