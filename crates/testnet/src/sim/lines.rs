@@ -23,7 +23,7 @@ use lattice_ordering::{
 };
 use lattice_protocol::{Entry, Signers, ValidatorId};
 use patience::Patience;
-use rand::{RngExt, seq::IndexedRandom};
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use spreading::Spread;
 use std::sync::Arc;
