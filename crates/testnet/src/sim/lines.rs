@@ -6,6 +6,7 @@ mod costs;
 mod meter;
 mod patience;
 mod spreading;
+mod timetable;
 mod wires;
 
 use super::{
@@ -224,7 +225,7 @@ impl Network for Lines {
         all: &[Condition],
     ) -> bool {
         self.begin_view(all);
-        self.wires.meter.fold_the_past(now_us);
+        self.wires.forget_before(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
         let (spread, check_us) =
             (Spread::new(&self.wires, leader, bytes), costs::batch_us(entries.len()));

@@ -90,10 +90,9 @@ impl Collection {
         let silent = Vec::from_iter(wires.everyone().filter(|&it| !self.has_heard(it, now_us)));
         // While most are silent they are more likely busy, and each gets one prod.
         let is_few = 3 * silent.len() <= 2 * wires.everyone().len();
-        let silent = silent.repeat(if is_few { copies } else { 1 });
-        let prods = wires.broadcast(self.collector, silent.iter().copied(), REQUEST_BYTES, now_us);
         let mut unready = Vec::new();
-        for (voter, prodded_us) in silent.into_iter().zip(prods) {
+        for voter in silent.repeat(if is_few { copies } else { 1 }) {
+            let prodded_us = wires.send(self.collector, voter, REQUEST_BYTES, now_us);
             let (index, Some(prodded_us)) = (usize::from(voter), prodded_us) else { continue };
             if self.cast_us[index].is_some_and(|cast_us| cast_us <= prodded_us) {
                 let again_us = wires.send(voter, self.collector, VOTE_BYTES, prodded_us);
@@ -109,7 +108,7 @@ impl Collection {
     fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
-        let arrivals = wires.broadcast(self.collector, wires.everyone(), bytes, now_us);
-        arrivals.into_iter().map(|arrives_us| Some(arrives_us? + CERTIFICATE_US)).collect()
+        let arrivals = wires.everyone().map(|to| wires.send(self.collector, to, bytes, now_us));
+        arrivals.map(|arrives_us| Some(arrives_us? + CERTIFICATE_US)).collect()
     }
 }

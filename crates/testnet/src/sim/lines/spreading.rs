@@ -77,7 +77,7 @@ impl Spread {
             self.shape.piece_bytes + if self.shape.is_whole() { 0 } else { PIECE_HEADER_BYTES };
         let mut has_us = vec![None; self.pieces_us.len()];
         let mut pass = |from, to: ValidatorId, at_us| {
-            let checked_us = wires.queue(from, to, bytes, at_us)? + PIECE_US;
+            let checked_us = wires.send(from, to, bytes, at_us)? + PIECE_US;
             wires.meter.note_work(to, PIECE_US);
             keep_sooner(&mut has_us[usize::from(to)], Some(checked_us));
             Some((to, checked_us))

@@ -4,6 +4,7 @@ use super::{
     costs::{DATAGRAM_US, MESSAGE_US},
     meter::Meter,
     nth_soonest,
+    timetable::Timetable,
 };
 use crate::{
     plan::{PACKET_HEADER_BYTES, Plan},
@@ -29,8 +30,7 @@ pub(super) struct Wires {
     pub conditions: Vec<Condition>,
     pub rng: ChaCha8Rng,
     pub meter: Meter,
-    /// By validator: when its uplink will have carried all that is queued.
-    free_us: Vec<u64>,
+    uplinks: Vec<Timetable>,
 }
 
 fn datagrams(bytes: usize) -> usize {
@@ -52,9 +52,14 @@ impl Wires {
             conditions: vec![Condition::default(); validators],
             rng: plan.scenario.rng("wires", 0),
             meter: Meter::new(validators),
-            free_us: vec![0; validators],
+            uplinks: vec![Timetable::default(); validators],
             plan,
         }
+    }
+
+    pub fn forget_before(&mut self, now_us: u64) {
+        self.uplinks.iter_mut().for_each(|uplink| uplink.forget_before(now_us));
+        self.meter.fold_the_past(now_us);
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {
@@ -105,7 +110,7 @@ impl Wires {
         (paced_us as u64).max(handling_us(bytes))
     }
 
-    /// Sends a message ahead of what is queued. Returns when it is whole at `to`, if ever.
+    /// Returns when the message is whole at `to`, if ever. The link paces it, so no queue overflows.
     pub fn send(
         &mut self,
         from: ValidatorId,
@@ -116,8 +121,10 @@ impl Wires {
         if from == to {
             return Some(at_us);
         }
-        let arrives_us = at_us + self.sending_us(from, bytes) + self.delay_us(from, to);
-        self.note(from, |flow| &mut flow.sent, bytes, at_us);
+        let sending_us = self.sending_us(from, bytes);
+        let left_us = self.uplinks[usize::from(from)].book(at_us, sending_us);
+        let arrives_us = left_us + self.delay_us(from, to);
+        self.note(from, |flow| &mut flow.sent, bytes, left_us);
         if !self.is_up(from) || !self.is_up(to) {
             return None;
         }
@@ -127,40 +134,6 @@ impl Wires {
             all if all == datagrams(bytes) => None,
             some => self.repair(from, to, some, arrives_us),
         }
-    }
-
-    /// As [`Self::send`], behind what is queued. The link paces it, so the line's own queue drops none.
-    pub fn queue(
-        &mut self,
-        from: ValidatorId,
-        to: ValidatorId,
-        bytes: usize,
-        at_us: u64,
-    ) -> Option<u64> {
-        if from == to {
-            return Some(at_us);
-        }
-        let begins_us = at_us.max(self.free_us[usize::from(from)]);
-        self.free_us[usize::from(from)] = begins_us + self.sending_us(from, bytes);
-        self.send(from, to, bytes, begins_us)
-    }
-
-    /// Sends one message to each of `peers` in turn, ahead of what is queued, which waits for it.
-    pub fn broadcast(
-        &mut self,
-        from: ValidatorId,
-        peers: impl IntoIterator<Item = ValidatorId>,
-        bytes: usize,
-        at_us: u64,
-    ) -> Vec<Option<u64>> {
-        let each_us = self.sending_us(from, bytes);
-        let send = |(turn, to)| match to == from {
-            true => Some(at_us),
-            false => self.send(from, to, bytes, at_us + turn * each_us),
-        };
-        let arrivals = Vec::from_iter((0..).zip(peers).map(send));
-        self.free_us[usize::from(from)] += arrivals.len() as u64 * each_us;
-        arrivals
     }
 
     fn note(&mut self, end: ValidatorId, way: fn(&mut Flow) -> &mut u64, bytes: usize, at_us: u64) {
