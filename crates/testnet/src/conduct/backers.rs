@@ -12,12 +12,14 @@ use lattice_ledger::{Ledger, OpenBlock, accepting_margin};
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, RwLock},
 };
+
+const UNPOISONED: &str = "nothing panics under this lock";
 
 /// At most one list for each of the plan's blocks. Clones share them.
 #[derive(Clone, Default)]
-pub struct Backers(Arc<Mutex<BTreeMap<BlockRef, Gang>>>);
+pub struct Backers(Arc<RwLock<BTreeMap<BlockRef, Gang>>>);
 
 /// The liars for one block, along its order.
 struct Gang {
@@ -39,13 +41,13 @@ impl Backers {
             let planned = plan.block(open.block.shard, open.block.slot);
             if let Some(block) = planned.filter(|block| block.truth != Truth::Good) {
                 let seat = || gang(plan, block, ledger, open);
-                self.lock().entry(open.reference).or_insert_with(seat);
+                self.0.write().expect(UNPOISONED).entry(open.reference).or_insert_with(seat);
             }
         }
     }
 
     pub(super) fn vouches(&self, validator: ValidatorId, block: &BlockRef, is_asked: bool) -> bool {
-        self.lock().get(block).is_some_and(|Gang { willing, seated }| {
+        self.0.read().expect(UNPOISONED).get(block).is_some_and(|Gang { willing, seated }| {
             willing[..if is_asked { willing.len() } else { *seated }].contains(&validator)
         })
     }
@@ -53,10 +55,6 @@ impl Backers {
     /// Such a liar may be benched at any moment, and its objection would then never count.
     pub(super) fn has_lie_open(&self, validator: ValidatorId, ledger: &Ledger) -> bool {
         ledger.open_blocks().any(|open| self.vouches(validator, &open.reference, false))
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockRef, Gang>> {
-        self.0.lock().expect("nothing panics under this lock")
     }
 }
 

@@ -9,13 +9,19 @@ use crate::{
 };
 use lattice_ledger::Ledger;
 use lattice_protocol::{Entry, ValidatorId};
+use rayon::prelude::*;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+/// Fewer lanes than this are not worth handing to another core.
+const LANES_FOR_A_CORE: usize = 1024;
+
 pub(super) struct Crowd<C: Clock, T> {
     members: Vec<Member<C>>,
+    /// The fewest that one core takes at a time. They share nothing that they change.
+    share: usize,
     /// Rewrites each entry before it is signed.
     tamper: T,
 }
@@ -45,7 +51,8 @@ pub(super) fn gather<T>(
             Validator::new(id, plan.clone(), clock, objections.clone(), executions.clone());
         Member { id, validator, time_us, condition: Condition::default() }
     };
-    Crowd { members: (0..plan.rules().validators).map(member).collect(), tamper }
+    let members = (0..plan.rules().validators).map(member).collect();
+    Crowd { members, share: LANES_FOR_A_CORE / plan.most_lanes(), tamper }
 }
 
 impl<C: Clock, T: Fn(&Ledger, &mut Entry)> Crowd<C, T> {
@@ -54,7 +61,8 @@ impl<C: Clock, T: Fn(&Ledger, &mut Entry)> Crowd<C, T> {
         let sights_us = Vec::from_iter(self.members.iter().map(|it| log.network.sight_us(it.id)));
         self.work(log, |id| sights_us[usize::from(id)].0);
         let Log { ledger, planners, .. } = &*log;
-        self.members.iter_mut().for_each(|Member { id, validator, time_us, condition }| {
+        let members = self.members.par_iter_mut().with_min_len(self.share);
+        members.for_each(|Member { id, validator, time_us, condition }| {
             let (_, seen_us) = sights_us[usize::from(*id)];
             *condition = conditions[usize::from(*id)];
             time_us.store(seen_us, Relaxed);
@@ -73,7 +81,8 @@ impl<C: Clock, T: Fn(&Ledger, &mut Entry)> Crowd<C, T> {
             }
             signed
         };
-        let signed: Vec<_> = self.members.iter_mut().flat_map(work).collect();
+        let signed: Vec<_> =
+            self.members.par_iter_mut().with_min_len(self.share).flat_map_iter(work).collect();
         for (at_us, mut entry, sender) in signed {
             (self.tamper)(&log.ledger, &mut entry);
             log.send(at_us, entry, sender);
