@@ -23,7 +23,10 @@ FIGURES = [
 
 
 def summary(*command: str) -> Any:
-    return json.loads(subprocess.run([*command, "--json"], capture_output=True, check=False).stdout)
+    ended = subprocess.run([*command, "--json"], capture_output=True, text=True, check=False)
+    if not ended.stdout:
+        sys.exit(ended.stderr)
+    return json.loads(ended.stdout)
 
 
 def figure(summary: Any, path: str) -> str:

@@ -26,3 +26,20 @@ fn the_simulator_foretells_a_run_on_distant_sites_within_a_quarter() {
         assert!((simulated / real - 1.0).abs() <= 0.25, "{pointer}: {simulated} for {real}");
     }
 }
+
+/// The mean traffic is a tenth of these uplinks, but a proposal's copies are several times their queues.
+#[test]
+fn bursts_that_exceed_the_uplinks_queues_cost_no_more_than_their_time_on_the_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let (scenario, out) = (folder.path().join("narrow.toml"), folder.path().join("run"));
+    let text = "duration = '50s'
+        network = { validators = 12, shards = 20, slot = '2s', backers = 2, checkers = 6 }
+        traffic.work = '10ms'
+        lines = { uplink_mbit = 2, queue = '20ms', round_trip = '300ms' }";
+    fs::write(&scenario, text).unwrap();
+    let mut run = Run::start(&scenario, &out, &[]);
+    run.expect_exit(Some(0));
+    let [real_s, simulated_s] = [run.json("summary.json"), simulate(&scenario)]
+        .map(|summary| figure(&summary, "/undisputed_wait_s/p50"));
+    assert!(real_s <= 1.5 * simulated_s, "{real_s} s, and {simulated_s} s if nothing is dropped");
+}

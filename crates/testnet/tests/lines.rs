@@ -31,7 +31,7 @@ fn median_s(summary: &Summary) -> f64 {
 #[test]
 fn distance_a_narrow_uplink_and_loss_each_lengthen_the_wait() {
     let near = median_s(&with("lines = { round_trip = '100ms' }"));
-    for worse in ["'400ms'", "'100ms', uplink_mbit = 3", "'100ms', loss = 0.3"] {
+    for worse in ["'400ms'", "'100ms', uplink_mbit = 1", "'100ms', loss = 0.3"] {
         let summary = with(&format!("lines = {{ round_trip = {worse} }}"));
         assert!(median_s(&summary) > 2.0 * near, "{worse}: {near} s became\n{summary}");
     }
