@@ -22,17 +22,18 @@ FIGURES = [
 ]
 
 
-def summary(*command: str) -> Any:
+def summary(*command: str) -> dict[str, Any]:
     ended = subprocess.run([*command, "--json"], capture_output=True, text=True, check=False)
     if not ended.stdout:
         sys.exit(ended.stderr)
-    return json.loads(ended.stdout)
+    return dict(json.loads(ended.stdout))
 
 
-def figure(summary: Any, path: str) -> str:
+def figure(summary: dict[str, Any], path: str) -> str:
+    value: Any = summary
     for key in path.split("."):
-        summary = summary and summary[key]
-    return "-" if summary is None else f"{summary:.3g}"
+        value = value and value[key]
+    return "-" if value is None else f"{value:.3g}"
 
 
 lattice, *scenarios = sys.argv[1:]
