@@ -23,7 +23,7 @@ use gossip::Gossip;
 use intake::{Intake, Supplier};
 use lattice_link::Socket;
 use lattice_ordering::Ballot;
-use lattice_protocol::{Handover, ValidatorId};
+use lattice_protocol::{Handover, Seats, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
 use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post};
 use locks::Locks;
@@ -136,7 +136,7 @@ impl Courier {
             }
             Content::Onward { to, nonce, call } => {
                 let is_call = Self::is_letter(&call) && call.len() <= ENVELOPE_BYTES;
-                if is_call && to < self.validators() && self.gossip.may_pass_on(nonce, now) {
+                if is_call && self.seats().contains(to) && self.gossip.may_pass_on(nonce, now) {
                     self.pass_on(to, nonce, &call, socket);
                 }
             }
@@ -176,7 +176,7 @@ impl Courier {
             let burst = parts::burst(self.succession(), era, call);
             self.budget.spend(caller.peer, burst.len());
             burst.into_iter().for_each(|parts| self.post().send(caller, parts, socket));
-        } else if caller.peer.seat().is_none() && seat < self.validators() {
+        } else if caller.peer.seat().is_none() && self.seats().contains(seat) {
             // At its seat's address it has a budget that strangers cannot use up.
             self.call(seat, now, socket);
         }
@@ -198,7 +198,7 @@ impl Courier {
         Post { me: self.me, salt: &self.salt, known: self.succession() }
     }
 
-    fn validators(&self) -> u16 {
-        self.succession().current().rules().validators
+    fn seats(&self) -> &Seats {
+        self.succession().current().seats()
     }
 }

@@ -58,13 +58,14 @@ impl Courier {
         if let Some(supplier) = self.intake.expected(now) {
             self.call_if_due(supplier, now, socket);
         }
-        let (validators, turn) = (self.validators(), self.calls.turn);
+        let (validators, turn) = (self.seats().id_space() as u16, self.calls.turn);
         let gap = SECOND.max(IDLE_CALLS_APART_EACH * validators.into());
         if !is_urgent && turn.is_some_and(|(_, at)| now - at < gap) {
             return;
         }
         let last = turn.map_or_else(|| self.rng.random_range(0..validators), |(last, _)| last);
-        let mut seats = (last + 1..validators).chain(0..=last);
+        let mut seats =
+            (last + 1..validators).chain(0..=last).filter(|&seat| self.seats().contains(seat));
         let next = seats.find(|&seat| self.me != Some(seat) && is_silent(seat));
         self.calls.turn = Some((next.unwrap_or(last), now));
         next.into_iter().for_each(|seat| self.call(seat, now, socket));
@@ -97,8 +98,9 @@ impl Courier {
         socket: &mut dyn Socket,
     ) {
         self.post().deliver(to.into(), call, socket);
-        let listeners = gossip::listeners(self.validators(), &mut self.rng);
-        for seat in listeners.into_iter().filter(|&seat| seat != to && self.me != Some(seat)) {
+        let ranks = gossip::listeners(self.seats().count() as u16, &mut self.rng);
+        let listeners = ranks.into_iter().map(|rank| self.seats().at_rank(rank.into()));
+        for seat in listeners.filter(|&seat| seat != to && self.me != Some(seat)) {
             let onward = Content::Onward { to, nonce, call: call.to_vec() };
             self.post().send(Sender::unheard(seat), onward, socket);
         }

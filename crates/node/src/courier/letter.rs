@@ -120,8 +120,8 @@ impl Post<'_> {
         let (seal, bytes) = datagram.strip_prefix(&MARK)?.split_first_chunk()?;
         let letter: Letter = postcard::from_bytes(bytes).ok()?;
         let is_sealed_with = |token| *seal == self.seal(&token, bytes);
-        let validators = self.known.current().rules().validators;
-        let seat = |seat: ValidatorId| (seat < validators).then_some(Peer::Seat(seat));
+        let seats = self.known.current().seats();
+        let seat = |seat: ValidatorId| seats.contains(seat).then_some(Peer::Seat(seat));
         let addressee = seat(u16::from_be_bytes(letter.addressed_as)).unwrap_or(Peer::At(source));
         let proven = is_sealed_with(self.token_for(addressee)).then_some(addressee);
         let named = match letter.content {
