@@ -17,6 +17,8 @@ use rand::{
 };
 
 pub const DISASTERS_FROM_SEED: u64 = 20_000_000;
+/// From here on, half of the lost histories end in a hold or just after one.
+const HOLDS_FROM_SEED: u64 = DISASTERS_FROM_SEED + 50_000;
 const SIZES: [u16; 8] = [4, 4, 4, 4, 5, 6, 7, 7];
 /// A change that is asked for at the start is in force by then.
 const ERA_ENDS: Millis = 70_000;
@@ -65,6 +67,9 @@ impl Plan {
         let mut draw = Draw::new(&plan.hosts, validators, rng);
         draw.add(Fault::Weather(draw.fair));
         draw.slow_fetching(theme, &plan.reforms, &cast);
+        if seed >= HOLDS_FROM_SEED && draw.rng.random() {
+            draw.cold_start_before(&cast);
+        }
         draw.disaster(theme, &cast);
         draw.at = cast.strikes_at + draw.rng.random_range(35_000..50_000);
         match theme {
@@ -152,6 +157,14 @@ impl Draw<'_> {
                 self.add(Fault::Partition { cut, lasts });
             }
         }
+    }
+
+    /// What is then lost has few finalizations or none, and so little to prove it.
+    fn cold_start_before(&mut self, cast: &Cast) {
+        let soonest = cast.strikes_at.saturating_sub(40_000).max(cast.backup_at + 100);
+        self.at = self.rng.random_range(soonest..(soonest + 12_000).min(cast.strikes_at - 1000));
+        let running = cast.victims.iter().chain(&cast.witnesses);
+        running.for_each(|&machine| self.stop(machine, Aftermath::PowerCut, 0));
     }
 
     fn disaster(&mut self, theme: Theme, cast: &Cast) {

@@ -78,3 +78,21 @@ fn continuing_ends_the_wait_for_one_that_it_has_not_passed_and_loses_nothing_mor
         (Outcome::Recovered, lost.verdicts_given_up)
     );
 }
+
+/// Without its handovers it has only a lock of the next era, as it would if the three had just gone back.
+fn restart_beside_a_bare_lock() -> Story {
+    let story = gone_on_for(200).then(Fault::EmptyBesideRecord(FOURTH));
+    story.restart(&[FOURTH], EmptyFolder, 0).restart(&THREE, Kill, 0).pass(10)
+}
+
+#[test]
+#[should_panic(expected = "no progress")]
+fn known_issue_a_rivals_lock_without_its_handover_holds_up_no_restart() {
+    restart_beside_a_bare_lock().heal(&THREE);
+}
+
+#[test]
+fn continuing_ends_that_wait_too() {
+    let story = restart_beside_a_bare_lock().then(Fault::GiveUp(THREE.into())).pass(60);
+    assert_eq!(story.restart(&THREE, Kill, 0).pass(10).heal(&THREE).outcome, Outcome::Recovered);
+}
