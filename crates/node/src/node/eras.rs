@@ -23,6 +23,12 @@ fn are_changes_due_after(parent: &State) -> bool {
 }
 
 impl Node {
+    /// Spares this start its hold. Call it before [`Self::run`], and only if this process has just
+    /// stopped the node's previous run, which was ready and had these very files.
+    pub fn take_over(&mut self) {
+        self.overlay.spare_hold();
+    }
+
     /// Whether it is the last that this committee may certify. It is proposed again until it is final.
     pub(super) fn ends_era(&self, state: &State) -> bool {
         state.ledger.handover().is_some() && era_of(state.header.view) == self.seat.committee.era()
