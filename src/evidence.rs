@@ -9,11 +9,14 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::{
-    client::Client,
+    client::{Client, ClientError},
     wire::{ErrorCode, ProvedVerdict, Step},
 };
-use lattice_protocol::{Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict};
+use lattice_protocol::{
+    Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict, WorkProof,
+};
 use lattice_rules::Claim;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
@@ -36,19 +39,36 @@ impl Source {
     }
 
     pub fn stakes(&self, file: Option<&Path>) -> anyhow::Result<StakeProof> {
-        let Some(file) = file else {
-            return self.remote.ask(async |client| {
-                let height = once_sure(|| client.current_status()).await?.height;
-                let early = "stakes are proved every 64 heights, and have not been yet";
-                match client.stakes_since(height).await {
-                    Err(error) if error.is_transient() && height < SNAPSHOT_HEIGHTS => {
-                        bail!(Unavailable(early.into()))
-                    }
-                    proof => Ok(proof?),
+        let fetch = async |client: &Client, height| client.stakes_since(height).await;
+        self.of_snapshot("stakes", file, fetch)
+    }
+
+    pub fn work(&self, file: Option<&Path>) -> anyhow::Result<WorkProof> {
+        let fetch = async |client: &Client, height| client.work_since(height).await;
+        self.of_snapshot("counts of work", file, fetch)
+    }
+
+    /// `fetch` gets the proof as of a height, or later.
+    fn of_snapshot<T: DeserializeOwned + Serialize>(
+        &self,
+        what: &str,
+        file: Option<&Path>,
+        fetch: impl AsyncFnOnce(&Client, u64) -> Result<T, ClientError>,
+    ) -> anyhow::Result<T> {
+        if let Some(file) = file {
+            return file::one_proof(file, what);
+        }
+        self.remote.ask(async |client| {
+            let height = once_sure(|| client.current_status()).await?.height;
+            match fetch(client, height).await {
+                Err(error) if error.is_transient() && height < SNAPSHOT_HEIGHTS => {
+                    let early =
+                        format!("{what} are proved every 64 heights, and have not been yet");
+                    bail!(Unavailable(early))
                 }
-            });
-        };
-        file::stakes(file)
+                proof => Ok(proof?),
+            }
+        })
     }
 
     /// At least one.

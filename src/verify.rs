@@ -4,7 +4,7 @@ use crate::{
     output::{Output, describe},
 };
 use lattice_api::wire::{ProvedVerdict, VerdictSummary};
-use lattice_protocol::{StakeProof, Succession};
+use lattice_protocol::{Finality, StakeProof, Succession, Work, WorkProof};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -15,15 +15,19 @@ Examples:
   lattice verify verdict.json                Check offline
   lattice verify out/verdicts.jsonl --genesis out/genesis.json
   lattice verify --stakes                    Fetch every validator's stake, and check
+  lattice verify --work                      The same for every operator's work and flags
 
 The first genesis file is enough, whatever has changed since. Exits 0 if everything is proved, and
 1 if something is not. A file that holds anything but proofs and what they cover is bad input.")]
 pub struct Args {
-    #[arg(help = evidence::VERDICTS_HELP, required_unless_present = "stakes")]
+    #[arg(help = evidence::VERDICTS_HELP, required_unless_present_any = ["stakes", "work"])]
     verdict: Option<String>,
     /// Check the stakes instead: the node's, or those in a file saved from /v1/stakes
     #[arg(long, value_name = "FILE", conflicts_with = "verdict")]
     stakes: Option<Option<std::path::PathBuf>>,
+    /// Check the counts of work instead: the node's, or those in a file saved from /v1/work
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["verdict", "stakes"])]
+    work: Option<Option<std::path::PathBuf>>,
     #[command(flatten)]
     source: Source,
     #[command(flatten)]
@@ -40,12 +44,21 @@ pub struct Checked {
 }
 
 #[derive(Serialize)]
-struct CheckedStakes {
+struct CheckedSnapshot {
     valid: bool,
     error: Option<String>,
     signers: usize,
     height: u64,
-    stakes: Vec<u64>,
+    #[serde(flatten)]
+    figures: Figures,
+}
+
+/// By validator.
+#[derive(Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Figures {
+    Stakes(Vec<u64>),
+    Work(Vec<Work>),
 }
 
 impl Checked {
@@ -60,19 +73,34 @@ impl Checked {
     }
 }
 
-impl CheckedStakes {
-    fn new(succession: &mut Succession, proof: StakeProof) -> Self {
+impl CheckedSnapshot {
+    fn stakes(succession: &mut Succession, proof: StakeProof) -> Self {
         let error = succession.verify_stakes(&proof).err().map(|error| error.to_string());
-        let signers = proof.finality.certificate.signers.count();
-        Self { valid: error.is_none(), error, signers, height: proof.height, stakes: proof.stakes }
+        Self::new(error, &proof.finality, proof.height, Figures::Stakes(proof.stakes))
+    }
+
+    fn work(succession: &mut Succession, proof: WorkProof) -> Self {
+        let error = succession.verify_work(&proof).err().map(|error| error.to_string());
+        Self::new(error, &proof.finality, proof.height, Figures::Work(proof.work))
+    }
+
+    fn new(error: Option<String>, finality: &Finality, height: u64, figures: Figures) -> Self {
+        let signers = finality.certificate.signers.count();
+        Self { valid: error.is_none(), error, signers, height, figures }
     }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut succession = args.source.genesis()?;
     let Some(verdicts) = &args.verdict else {
-        let proof = args.source.stakes(args.stakes.flatten().as_deref())?;
-        let checked = CheckedStakes::new(&mut succession, proof);
+        let checked = match (args.work, args.stakes.flatten()) {
+            (Some(file), _) => {
+                CheckedSnapshot::work(&mut succession, args.source.work(file.as_deref())?)
+            }
+            (None, file) => {
+                CheckedSnapshot::stakes(&mut succession, args.source.stakes(file.as_deref())?)
+            }
+        };
         args.output.print(&checked)?;
         return Ok(exit::answer(checked.valid));
     };
@@ -91,14 +119,17 @@ impl fmt::Display for Checked {
     }
 }
 
-impl fmt::Display for CheckedStakes {
+impl fmt::Display for CheckedSnapshot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "stakes after height {}", self.height)?;
+        let (name, rows): (_, Vec<_>) = match &self.figures {
+            Figures::Stakes(stakes) => ("stakes", stakes.iter().map(u64::to_string).collect()),
+            Figures::Work(work) => ("work", work.iter().map(Work::to_string).collect()),
+        };
+        write!(f, "{name} after height {}", self.height)?;
         if let Some(error) = &self.error {
             return write!(f, ": NOT PROVED: {error}");
         }
         write!(f, " (final: {} signed)", self.signers)?;
-        let mut stakes = self.stakes.iter().enumerate();
-        stakes.try_for_each(|(validator, stake)| write!(f, "\nvalidator {validator}: {stake}"))
+        (0..).zip(rows).try_for_each(|(validator, row)| write!(f, "\nvalidator {validator}: {row}"))
     }
 }

@@ -4,7 +4,6 @@
 use crate::files;
 use anyhow::{Context, bail, ensure};
 use lattice_api::wire::{ProvedVerdict, VerdictPage};
-use lattice_protocol::StakeProof;
 use serde::{
     Serialize,
     de::{DeserializeOwned, IgnoredAny},
@@ -12,10 +11,10 @@ use serde::{
 use serde_json::{Map, Value, json};
 use std::path::Path;
 
-pub fn stakes(path: &Path) -> anyhow::Result<StakeProof> {
+pub fn one_proof<T: DeserializeOwned + Serialize>(path: &Path, what: &str) -> anyhow::Result<T> {
     let (text, name) = (files::read_text(path)?, files::name(path));
-    let all = all(&text).with_context(|| format!("{name} is not a proof of stakes"))?;
-    let Ok([only]) = <[_; 1]>::try_from(all) else { bail!("{name} is not one proof of stakes") };
+    let all = all(&text).with_context(|| format!("{name} is not a proof of {what}"))?;
+    let Ok([only]) = <[_; 1]>::try_from(all) else { bail!("{name} is not one proof of {what}") };
     Ok(only)
 }
 

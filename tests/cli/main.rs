@@ -15,6 +15,7 @@ mod rejoining;
 mod released;
 mod repairs;
 mod reset;
+mod resizing;
 mod restores;
 mod setup;
 mod verifiers;
