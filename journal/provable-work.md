@@ -33,10 +33,12 @@ An idle one had 0 and 138. No threshold parts those.
 | Excuse a silence if the block closed sooner than the validator's ratio allows | A distant or throttled machine has a ratio of 1, and is flagged. An idler claims a slow probe, and is not |
 | Keep blocks open for the slow | Every verdict would wait for them |
 | Count any reading that comes after the verdict | The ledger would have to remember who had read each closed block, and the log would carry readings that nothing needs |
-| Ask for one reading of a closed block after eight misses | Chosen. It needs no new message, and one more duty in the agenda |
+| After eight misses, ask for a reading of the block that has just closed | Built first. But a chain may delete a block's data at its verdict, and a slow machine would then be flagged for lack of it |
+| Name the next block as it is logged, and let its reading count after the verdict | Chosen. The run begins while the data is there. It needs no new message, and one more duty in the agenda |
 
 The first such duty is spare work, so it delays nothing. A lane that is always behind has no spare time, which is why there is a second, urgent one.
-In three runs of `realistic` the ledger took 88,000 readings each, and no late one.
+In three runs of `realistic` the ledger took 88,000 readings each, and no late one. In one run each of 22 other built-in scenarios, with storms, overload, censors and changing hardware,
+every flag fell on a validator that was down, lying or on a wrong executor. The most late readings were 297 of 99,000, when a dead third returned. These figures, and the next, are of the first form.
 
 **A wrong guess.** My first test made the slowest of seven machines five times slower, and it was flagged. Its ratio was then 11, where a lane can sign no reading at all (E3) and passes on everything.
 With 20 seeds each, ratios of about 5, 7 and 9 were never flagged. At about 10, 3 of 20 were, for as long as the measured ratio was over the limit. That machine does no work that can count, so the docs name it, and the tests stay within the range.

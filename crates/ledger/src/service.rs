@@ -2,7 +2,7 @@
 //!
 //! A block closes as soon as the quick have voted, so silence in a sample says nothing against a
 //! validator: a slow machine and an idle one leave the same log. After a run of silences the ledger
-//! therefore asks for one reading of a block that has closed, and allows time for any machine.
+//! therefore names one block whose reading counts even after the verdict, and allows time for any machine.
 
 use crate::{Effects, Ledger, OpenBlock, PATIENCE_US, Vote, conduct};
 use lattice_protocol::{Block, BlockReading, BlockRef, Rules, ValidatorId, Work};
@@ -26,17 +26,18 @@ pub struct Service {
     late_readings: u64,
     /// Since it last ran a block: the accepted ones that had it in their sample.
     misses: u8,
+    /// And the owed readings that it has not given in time.
+    lapses: u8,
 }
 
-/// An accepted block whose reading a validator owes.
+/// A block whose reading a validator owes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrears {
     pub block: Block,
     pub reference: BlockRef,
-    /// The log time of its verdict.
-    pub since_us: u64,
-    /// How many earlier ones the validator has left unread.
-    lapses: u8,
+    pub logged_us: u64,
+    /// The validator counts as idle unless it reads this one.
+    pub is_urgent: bool,
 }
 
 impl Service {
@@ -46,15 +47,10 @@ impl Service {
 }
 
 impl Arrears {
-    /// Whether the validator counts as idle unless it reads this one.
-    pub fn is_urgent(&self) -> bool {
-        self.lapses >= LAPSES_OF_THE_IDLE - 1
-    }
-
     /// Whether the slowest machine that may vote could have run it as far as a checker does, and been heard.
     fn has_lapsed(&self, rules: &Rules, now_us: u64) -> bool {
         let slowest = u64::from(*RATIO_RANGE_PPM.end()) / 1_000_000;
-        now_us >= self.since_us + slowest * rules.check_depth_us() + PATIENCE_US
+        now_us >= self.logged_us + slowest * rules.check_depth_us() + PATIENCE_US
     }
 }
 
@@ -71,7 +67,7 @@ impl Ledger {
             refuted: it.conduct.refuted,
             silent,
             late_readings,
-            idle: self.arrears(validator).is_some_and(|owed| owed.lapses >= LAPSES_OF_THE_IDLE),
+            idle: it.service.lapses >= LAPSES_OF_THE_IDLE,
             often_outvoted: it.conduct.is_often_outvoted(now_us),
             often_refuted: it.conduct.is_often_refuted(now_us),
         }
@@ -104,9 +100,12 @@ impl Ledger {
             let service = &mut self.roster.get_mut(validator).service;
             if closed.logged_us > service.since_us {
                 service.silent += u64::from(!closed.has_answered(validator));
-                if is_accepted && !has_run(closed, validator) {
-                    self.note_miss(validator, closed);
-                }
+                let is_missed = is_accepted && !has_run(closed, validator);
+                service.misses = service.misses.saturating_add(is_missed.into());
+            }
+            // It may be that no one can run it.
+            if !is_accepted && self.arrears(validator).is_some_and(|owed| owed.reference == block) {
+                Arc::make_mut(&mut self.roster.arrears).remove(&validator);
             }
         }
         for (validator, mark) in conduct::marks(rules, closed) {
@@ -127,21 +126,22 @@ impl Ledger {
         }
     }
 
-    /// Each block that is asked for has only just closed, so its data is still at hand.
-    fn note_miss(&mut self, validator: ValidatorId, accepted: &OpenBlock) {
-        let misses = &mut self.roster.get_mut(validator).service.misses;
-        *misses = misses.saturating_add(1);
-        let is_due = *misses >= MISSES_BEFORE_ARREARS;
-        let lapses = match self.arrears(validator) {
-            None if is_due => 0,
-            Some(owed) if owed.has_lapsed(&self.rules, self.now_us) => {
-                owed.lapses.saturating_add(1)
+    /// A chain may delete a block's data at its verdict, so the run must begin while the block is new.
+    pub(crate) fn ask_for_arrears(&mut self, new: &OpenBlock) {
+        let OpenBlock { block, reference, logged_us, .. } = *new;
+        for &validator in new.sample(&self.rules) {
+            let has_lapsed = self.arrears(validator).map(|owed| {
+                let is_accepted = self.open_block(owed.block.shard, owed.block.slot).is_none();
+                is_accepted && owed.has_lapsed(&self.rules, logged_us)
+            });
+            let service = &mut self.roster.get_mut(validator).service;
+            if has_lapsed.unwrap_or(service.misses >= MISSES_BEFORE_ARREARS) {
+                service.lapses = service.lapses.saturating_add(has_lapsed.is_some().into());
+                let is_urgent = service.lapses >= LAPSES_OF_THE_IDLE - 1;
+                let owed = Arrears { block, reference, logged_us, is_urgent };
+                Arc::make_mut(&mut self.roster.arrears).insert(validator, owed);
             }
-            _ => return,
-        };
-        let OpenBlock { block, reference, .. } = *accepted;
-        let owed = Arrears { block, reference, since_us: self.now_us, lapses };
-        Arc::make_mut(&mut self.roster.arrears).insert(validator, owed);
+        }
     }
 
     /// Its probe may be all that the log hears of a machine that has slowed down.
@@ -156,8 +156,9 @@ impl Ledger {
     }
 
     pub(crate) fn clear_arrears(&mut self, validator: ValidatorId) {
-        let misses = std::mem::take(&mut self.roster.get_mut(validator).service.misses);
-        if misses >= MISSES_BEFORE_ARREARS {
+        let service = &mut self.roster.get_mut(validator).service;
+        service.lapses = 0;
+        if std::mem::take(&mut service.misses) >= MISSES_BEFORE_ARREARS {
             Arc::make_mut(&mut self.roster.arrears).remove(&validator);
         }
     }

@@ -44,7 +44,7 @@ fn a_machine_that_misses_every_sample_is_idle_only_if_it_gives_no_late_reading()
         run_without_them(&mut net);
         let now_us = net.ledger.now_us();
         let owed = net.ledger.arrears(SLOW).copied();
-        if let Some(owed) = owed.filter(|it| it.is_urgent() && now_us >= it.since_us + 39 * SECOND)
+        if let Some(owed) = owed.filter(|it| it.is_urgent() && now_us >= it.logged_us + 39 * SECOND)
         {
             let late = read(SLOW, owed.reference, valid(400));
             assert_eq!(net.log(&[late, late]).standings, [Standing::Admissible, Standing::Late]);
@@ -58,6 +58,21 @@ fn a_machine_that_misses_every_sample_is_idle_only_if_it_gives_no_late_reading()
     let block = net.submit();
     net.read_all(&net.silent(block), block, valid(400));
     assert!(!net.ledger.work(IDLE).idle);
+}
+
+#[test]
+fn a_reading_is_owed_from_before_its_blocks_data_may_go_and_not_of_a_rejected_block() {
+    let mut net = Net::new(7, 1, 6);
+    (0..8).for_each(|_| run_without_them(&mut net));
+    for _ in 0..3 {
+        assert_eq!(net.ledger.arrears(SLOW), None);
+        let block = net.submit();
+        net.wait(50);
+        run_without_them(&mut net);
+        assert_eq!(net.ledger.arrears(SLOW).map(|owed| owed.reference), Some(block));
+        net.log(&Vec::from_iter((2..7).map(|by| unable(by, block))));
+    }
+    assert!(!net.ledger.work(SLOW).idle);
 }
 
 #[test]
