@@ -44,8 +44,7 @@ fn a_machine_that_misses_every_sample_is_idle_only_if_it_gives_no_late_reading()
         run_without_them(&mut net);
         let now_us = net.ledger.now_us();
         let owed = net.ledger.arrears(SLOW).copied();
-        if let Some(owed) = owed.filter(|it| it.is_urgent() && now_us >= it.logged_us + 39 * SECOND)
-        {
+        if let Some(owed) = owed.filter(|it| it.is_urgent && now_us >= it.logged_us + 39 * SECOND) {
             let late = read(SLOW, owed.reference, valid(400));
             assert_eq!(net.log(&[late, late]).standings, [Standing::Admissible, Standing::Late]);
         }
