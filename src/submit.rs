@@ -150,9 +150,13 @@ impl Args {
         };
         if !is_settled(succession) {
             let (key, genesis) = (self.key.display(), self.genesis.display());
+            let is_unknown = self.shard.is_some_and(|it| it >= succession.first().rules().shards);
             let unsaid = match shards_of(succession.first(), secret).is_empty() {
                 true => &format!(
                     "{key} is not a producer's key in {genesis}, and the node has not said whether it has become one"
+                ),
+                false if is_unknown => &format!(
+                    "{genesis} has no such shard, and the node has not said whether it has been added"
                 ),
                 false => NOT_READY,
             };

@@ -24,6 +24,7 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
         code() { "$@" 2>&1 && echo "exit 0" || echo "exit $?"; }
         code lattice submit --key producer/shard0.key --slot 1
         code lattice submit --key producer/shard0.key --slot 2
+        code lattice submit --key producer/shard1.key --slot 2 --shard 2
         propose="lattice propose --key alice/alice.key"
         code $propose --add-shard 3=producer/shard1.pub
         code $propose --retire-shard 0
@@ -43,11 +44,12 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
     let printed = follow_the_manual(&folder, &steps.join("\n"));
 
     let codes: Vec<_> = printed.lines().filter_map(|line| line.strip_prefix("exit ")).collect();
-    assert_eq!(codes, ["0", "2", "2", "2", "2", "2"], "{printed}");
+    assert_eq!(codes, ["0", "2", "2", "2", "2", "2", "2"], "{printed}");
     for expected in [
         "shard 0, slot 2: the shard has been retired",
         "a new shard must have the next number, which is 2",
         "shard 0 is retired, or will be",
+        "produces for shards [1]",
         "the amount needs a sign",
         "there is no validator 4",
         "validator 2's stake falls by 250000",

@@ -193,7 +193,7 @@ fn only_a_producer_can_submit() {
     absent.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let submit = format!("submit --key v0.key --slot 1 --node {}", absent.local_addr().unwrap());
     folder.says(&submit, 3, "not a producer's key");
-    folder.says("submit --key p.key --slot 1 --shard 1", 2, "produces for shards [0]");
+    folder.says(&submit.replace("v0.key", "p.key --shard 1"), 3, "has no such shard");
 }
 
 #[test]

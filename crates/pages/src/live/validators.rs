@@ -3,7 +3,7 @@
 use super::{Content, frame, validator_link};
 use crate::{
     plot,
-    view::{headings, ratio, span, thousands},
+    view::{ratio, span, thousands},
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{Api, wire::ValidatorEntry};
@@ -53,16 +53,19 @@ pub fn roster(
         section #validators {
             h2 { "Validators, those that are down or flagged first" }
             table {
-                (headings(&["Validator", "Ratio", "Stake", "Flags", "Bench ends", "Readings", "Silent"]))
+                thead { tr {
+                    @for name in ["Validator", "Ratio", "Stake", "Flags"] { th { (name) } }
+                    @for name in ["Bench ends", "Readings", "Silent"] { th.wide { (name) } }
+                } }
                 tbody { @for entry in rows {
                     tr data-key=(entry.validator) {
                         td { (validator_link(entry.validator)) }
                         td { @if let Some(ppm) = entry.ratio_ppm { (ratio(ppm)) } }
                         td { (thousands(entry.stake)) }
                         td { (badges(entry, down)) }
-                        td { @if entry.benched { (bench_end(entry, now_us)) } }
-                        td { (thousands(entry.work.readings)) }
-                        td { (thousands(entry.work.silent)) }
+                        td.wide { @if entry.benched { (bench_end(entry, now_us)) } }
+                        td.wide { (thousands(entry.work.readings)) }
+                        td.wide { (thousands(entry.work.silent)) }
                     }
                 } }
             }
