@@ -5,6 +5,7 @@ use crate::{
     genesis,
     keyring::KeyFiles,
     signing_record,
+    upgrade::{self, Upgrade},
     worker::{self, Placement},
 };
 use anyhow::{Context, ensure};
@@ -35,6 +36,7 @@ Examples:
   lattice node --key alice.key --listen 0.0.0.0:7600
   lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
   lattice node --key erin.key --join --listen 0.0.0.0:7600
+  lattice node --key alice.key --previous /opt/lattice-0.4.0/lattice
   lattice node --key alice.key --print-config > node.toml
 
 Exits 0 after SIGTERM or SIGINT, 2 if a key, the genesis or a setting is wrong, and 3 if it cannot
@@ -45,6 +47,8 @@ pub struct Args {
     /// Check the settings, the key and the genesis, print the settings as TOML, and change nothing
     #[arg(long)]
     print_config: bool,
+    #[command(flatten)]
+    upgrade: upgrade::Args,
     #[command(flatten)]
     worker: worker::Args,
 }
@@ -59,15 +63,28 @@ pub fn run<E: Executor>(
     }
     // First of all, since a large genesis or a new index takes a while.
     let process = (!args.print_config).then(Process::begin).transpose();
-    let process =
+    let mut process =
         process.map_err(|cause| Unavailable(format!("cannot watch for signals: {cause}")))?;
     let config = Config::resolve(args.settings)?;
+    args.upgrade.leave_if_child(&config)?;
     let (secrets, committee) = load_keys_and_genesis(&config)?;
     lattice_process::init_logs(config.log_format, config.log_level);
-    let record = signing_record::place(&config, committee.id())?;
-    let known = consult_folder((&config, &record), &committee, &secrets, process.is_some());
-    let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
-    let (secret, listen) = place(&config, known, &secrets)?;
+    let prepare = |may_write| {
+        let record = signing_record::place(&config, committee.id())?;
+        let known = consult_folder((&config, &record), &committee, &secrets, may_write);
+        let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
+        place(&config, known, &secrets).map(|(secret, listen)| (record, secret, listen))
+    };
+    let mut withdrawal = None;
+    if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
+        let (.., listen) = prepare(false)?;
+        let upgrade = Upgrade::new(&config, &committee, listen);
+        if process.unless_stopped(upgrade.await_switch())?.transpose()?.is_none() {
+            return Ok(ExitCode::SUCCESS);
+        }
+        withdrawal = Some(upgrade.withdraw_signal());
+    }
+    let (record, secret, listen) = prepare(process.is_some())?;
     let Some(process) = process else {
         write!(io::stdout(), "{}", config.to_toml(listen, &record)?)?;
         return Ok(ExitCode::SUCCESS);
@@ -78,6 +95,7 @@ pub fn run<E: Executor>(
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
     }
     let build = async || {
+        withdrawal.map(tokio::spawn);
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
         signing_record::leave_earlier_history(&signing, &committee)?;

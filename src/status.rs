@@ -2,6 +2,7 @@ use crate::{
     exit,
     output::Output,
     remote::{Remote, repeat},
+    upgrade::readiness::Switch,
 };
 use lattice_api::client::ClientError;
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
@@ -35,6 +36,9 @@ struct Overview {
     status: Status,
     /// This validator as the final ledger has it. Unknown while the node is catching up or frozen.
     standing: Option<ValidatorEntry>,
+    /// Left out unless validators have said that they are ready to switch to this release.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    switch: Option<Switch>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -56,7 +60,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             return Ok(Overview::new(status, None));
         }
         match client.validator(status.validator).await {
-            Ok(detail) => Ok(Overview::new(status, Some(detail.entry))),
+            Ok(detail) => {
+                let motions = match status.pending_motions {
+                    0 => Vec::new(),
+                    _ => client.motions().await.map(|page| page.motions).unwrap_or_default(),
+                };
+                let switch = Switch::of(&motions, &status.rules);
+                Ok(Overview { switch, ..Overview::new(status, Some(detail.entry)) })
+            }
             // Its disk may have begun to hang too lately for the first status to show it.
             Err(error) => match client.status().await {
                 Ok(later) if !has_standing(&later) => Ok(Overview::new(later, None)),
@@ -73,7 +84,7 @@ impl Overview {
     fn new(mut status: Status, standing: Option<ValidatorEntry>) -> Self {
         status.warnings.extend(standing.iter().flat_map(flag_warnings).map(String::from));
         status.warnings.extend(status.margin.filter(|margin| margin.warning).map(near_bound));
-        Self { status, standing }
+        Self { status, standing, switch: None }
     }
 }
 
@@ -148,6 +159,7 @@ impl fmt::Display for Overview {
         writeln!(f, "network    {name:?} {network}")?;
         let Status { era, pending_motions, .. } = &self.status;
         writeln!(f, "changes    era {era}, {pending_motions} pending")?;
+        self.switch.iter().try_for_each(|switch| writeln!(f, "switch     {switch}"))?;
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
         let node = &self.status.node;

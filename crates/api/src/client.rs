@@ -340,6 +340,11 @@ impl Client {
         json(self.get("/v1/status?current=true")).await
     }
 
+    /// Any route's answer, in a type of the caller's. One with few keys fits every release.
+    pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        json(self.get(path)).await
+    }
+
     pub async fn genesis(&self) -> Result<Genesis, ClientError> {
         json(self.get("/v1/genesis")).await
     }

@@ -1,0 +1,210 @@
+//! `lattice node --previous`: runs the previous release until the network switches to this one
+//! (`docs/switching.md`). Until then this release writes to none of the node's files.
+
+mod previous;
+pub mod readiness;
+
+use crate::{config::Config, keyring::KeyFiles};
+use anyhow::Context;
+use lattice_api::{client::Client, wire::HandoverPage};
+use lattice_link::UdpSocket;
+use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
+use lattice_store::{DataFile, Disk, FolderView, Known, MemoryDisk, MemorySigningDisk};
+use previous::Previous;
+use readiness::{Step, names_this_release};
+use serde::Deserialize;
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const LOOKS_APART: Duration = Duration::from_millis(250);
+/// The list of motions can be a large answer.
+const STEPS_APART: Duration = Duration::from_secs(3);
+/// For the handover to reach the other nodes of the previous release.
+const LINGER: Duration = Duration::from_secs(1);
+/// A node that stands still for this long, among peers that it cannot read, may have missed the switch.
+const STRANDED_AFTER: Duration = Duration::from_secs(10);
+/// The previous release is stopped meanwhile, since the question needs its socket.
+const PEERS_ASKED_FOR: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[group(id = "upgrade")]
+pub struct Args {
+    /// Run this program, of the previous release, until the network switches to this one
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
+    #[arg(long, hide = true, requires = "previous")]
+    child_of: Option<i32>,
+}
+
+/// All that every release says of itself in the same way.
+#[derive(Deserialize)]
+struct Glance {
+    era: u64,
+    height: u64,
+    mismatch: Option<String>,
+}
+
+pub struct Upgrade<'a> {
+    config: &'a Config,
+    genesis: &'a Arc<Committee>,
+    listen: SocketAddr,
+    node: Client,
+}
+
+impl Args {
+    pub fn is_asked_for(&self) -> bool {
+        self.previous.is_some()
+    }
+
+    /// Returns only in the node's own process, or with an error.
+    pub fn leave_if_child(&self, config: &Config) -> anyhow::Result<()> {
+        let child = self.previous.as_ref().zip(self.child_of);
+        child.map_or(Ok(()), |(program, parent)| Err(previous::become_it(program, config, parent)))
+    }
+}
+
+/// The committee that a folder's handovers lead to, and whether one of them is the switch.
+fn read(genesis: &Arc<Committee>, folder: Arc<dyn Disk>) -> (Arc<Committee>, bool) {
+    let mut has_switched = false;
+    let known = Known::read_each(genesis.clone(), folder, |it| {
+        has_switched |= names_this_release(&it.changes)
+    });
+    (known.committee, has_switched)
+}
+
+fn seat_in(committee: &Committee, keys: &KeyFiles) -> anyhow::Result<(ValidatorId, Secret)> {
+    let seat = keys.secrets()?.into_iter().find_map(|it| Some((committee.validator_of(&it)?, it)));
+    seat.context("no key of this node holds a seat")
+}
+
+impl<'a> Upgrade<'a> {
+    pub fn new(config: &'a Config, genesis: &'a Arc<Committee>, listen: SocketAddr) -> Self {
+        Self { config, genesis, listen, node: Client::new(&format!("http://{}", config.api)) }
+    }
+
+    /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
+    pub async fn await_switch(&self) -> anyhow::Result<()> {
+        // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
+        let mut patience = STRANDED_AFTER;
+        loop {
+            let (committee, has_switched) =
+                read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
+            if has_switched
+                || self.run_previous(committee, patience).await?
+                || self.ask_peers().await?
+            {
+                tracing::info!(
+                    "the network has switched to this release, so --previous is no longer needed"
+                );
+                return Ok(());
+            }
+            patience *= 4;
+        }
+    }
+
+    /// Returns true at the switch, and false if the node has been stranded for `patience`.
+    async fn run_previous(
+        &self,
+        committee: Arc<Committee>,
+        patience: Duration,
+    ) -> anyhow::Result<bool> {
+        tracing::info!("running the previous release until the network switches");
+        let (mut previous, committee) =
+            (Previous::start()?, tokio::sync::watch::Sender::new(committee));
+        let watch = async {
+            let (mut height, mut moved_at) = (0, Instant::now());
+            loop {
+                sleep(LOOKS_APART).await;
+                previous.ensure_running()?;
+                let Ok(glance) = self.node.read::<Glance>("/v1/status").await else { continue };
+                if std::mem::replace(&mut height, glance.height) != glance.height {
+                    moved_at = Instant::now();
+                }
+                let mut known = committee.borrow().clone();
+                let path = format!("/v1/handovers?from={}", known.era());
+                if glance.era > known.era()
+                    && let Ok(HandoverPage { handovers, .. }) = self.node.read(&path).await
+                {
+                    Committee::follow_true(&mut known, &handovers)?;
+                    committee.send_replace(known);
+                    if handovers.iter().any(|it| names_this_release(&it.changes)) {
+                        sleep(LINGER).await;
+                        return Ok(true);
+                    }
+                }
+                if glance.mismatch.is_some() && moved_at.elapsed() > patience {
+                    return Ok(false);
+                }
+            }
+        };
+        let signal = async {
+            loop {
+                sleep(STEPS_APART).await;
+                let committee = committee.borrow().clone();
+                if let Err(cause) = self.take_next_step(&committee).await {
+                    tracing::debug!("{cause:#}");
+                }
+            }
+        };
+        tokio::select! {
+            outcome = watch => outcome,
+            never = signal => never,
+        }
+    }
+
+    async fn take_next_step(&self, committee: &Committee) -> anyhow::Result<()> {
+        let ((me, secret), page) =
+            (seat_in(committee, &KeyFiles::beside(&self.config.key))?, self.node.motions().await?);
+        let step = readiness::next_step(me, committee, &page.motions);
+        let Some(step) = step.filter(|_| page.era == committee.era()) else { return Ok(()) };
+        let done = match step {
+            Step::Propose(_) => "told the network that this validator is ready to switch",
+            Step::Approve(_) => "approved the switch, since enough validators are ready",
+        };
+        step.take((me, &secret), committee.id(), &self.node).await?;
+        tracing::info!("{done}");
+        Ok(())
+    }
+
+    /// Whether nodes of this release prove the switch. It asks as a newcomer does, and keeps nothing.
+    async fn ask_peers(&self) -> anyhow::Result<bool> {
+        tracing::warn!("this node may have missed the switch: asking its peers");
+        let (folder, scratch) = (FolderView::open(&self.config.data)?, Arc::new(MemoryDisk::new()));
+        let mut handovers = vec![0; folder.len(DataFile::Handovers)? as usize];
+        if !handovers.is_empty() {
+            folder.read_at(DataFile::Handovers, 0, &mut handovers)?;
+            scratch.write_at(DataFile::Handovers, 0, &handovers)?;
+        }
+        let mut socket = UdpSocket::bind(self.listen, self.genesis.genesis())?;
+        let (stranger, record) = (Secret::generate(), Arc::<MemorySigningDisk>::default());
+        let asking =
+            lattice_node::find_seat(self.genesis, &stranger, scratch.clone(), record, &mut socket);
+        timeout(PEERS_ASKED_FOR, asking).await.ok().transpose()?;
+        Ok(read(self.genesis, scratch).1)
+    }
+
+    /// For the node of this release. The seat's signal would otherwise stay open for a month.
+    pub fn withdraw_signal(&self) -> impl Future<Output = ()> + use<> {
+        let (node, keys, network) =
+            (self.node.clone(), KeyFiles::beside(&self.config.key), *self.genesis.id());
+        async move {
+            while !withdraw(&node, &keys, &network).await.is_ok_and(|is_gone| is_gone) {
+                sleep(STEPS_APART).await;
+            }
+        }
+    }
+}
+
+/// Returns whether the seat had no signal left.
+async fn withdraw(node: &Client, keys: &KeyFiles, network: &Digest) -> anyhow::Result<bool> {
+    let me = node.status().await?.validator;
+    if !readiness::ready(&node.motions().await?.motions).contains(&me) {
+        return Ok(true);
+    }
+    let holder = node.validator(me).await?.holders.pop().map(|holder| holder.signing_key);
+    let Some(secret) = keys.secrets()?.into_iter().find(|it| Some(it.signing_key()) == holder)
+    else {
+        return Ok(true);
+    };
+    Step::Propose(Vec::new()).take((me, &secret), network, node).await.map(|()| false)
+}

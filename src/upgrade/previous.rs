@@ -1,0 +1,72 @@
+//! The previous release's node, as a child of this process.
+
+use crate::{config::Config, exit::Unavailable};
+use anyhow::Context;
+use clap::ValueEnum;
+use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use std::{
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+/// Less than this process has after a signal of its own.
+const STOP_AWAITED_FOR: Duration = Duration::from_secs(2);
+
+/// Dropping it stops the node.
+pub struct Previous(Child);
+
+impl Previous {
+    /// Starts this program again with the same arguments, and that goes on in [`become_it`].
+    pub fn start() -> anyhow::Result<Self> {
+        let mut command = Command::new("/proc/self/exe");
+        command.args(std::env::args_os().skip(1)).arg(format!("--child-of={}", std::process::id()));
+        Ok(Self(command.spawn().context("cannot start the previous release")?))
+    }
+
+    pub fn ensure_running(&mut self) -> anyhow::Result<()> {
+        match self.0.try_wait()? {
+            Some(status) => {
+                Err(Unavailable(format!("the previous release has stopped, with {status}")).into())
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Previous {
+    fn drop(&mut self) {
+        if self.ensure_running().is_err() {
+            return;
+        }
+        _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        let asked = Instant::now();
+        while self.ensure_running().is_ok() && asked.elapsed() < STOP_AWAITED_FOR {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Only a process itself can ask to end with its parent, and that request outlasts `exec`.
+pub fn become_it(program: &Path, config: &Config, parent: i32) -> anyhow::Error {
+    if set_parent_process_death_signal(Some(Signal::KILL)).is_err()
+        || getppid() != Pid::from_raw(parent)
+    {
+        return anyhow::anyhow!("the node that started this process has gone");
+    }
+    // Not the configuration file, which may have keys that the previous release refuses.
+    let mut command = Command::new(program);
+    command.arg("node").arg("--key").arg(&config.key).arg("--genesis").arg(&config.genesis);
+    command.arg("--data").arg(&config.data);
+    if let Some(record) = &config.signing_record {
+        command.arg("--signing-record").arg(record);
+    }
+    let format = config.log_format.to_possible_value().expect("no format is hidden");
+    command.args([format!("--api={}", config.api), format!("--lanes={}", config.lanes.get())]);
+    command.args(["--log-format", format.get_name(), "--log-level", config.log_level.as_str()]);
+    command.args(config.listen.map(|listen| format!("--listen={listen}")));
+    command.args(config.join.then_some("--join"));
+    anyhow::Error::from(command.exec()).context(format!("cannot run {}", program.display()))
+}
