@@ -49,9 +49,12 @@ So the parent stops the child, and asks for handovers as a newcomer does, into m
 
 `python -m lab.switching` has seven real nodes and a block a second. One node is down throughout, one goes back and forth, and one is killed within 2 s of the handover. With five ready, nothing may pass.
 
-| From | Blocks | Longest wait |
+| Longest wait, from | With the hold of a cold start | Without |
 |---|---|---|
-| The released 0.4.0 | 131 | 34.4 s |
-| This build, as its own previous release | 127 | 33.8 s |
+| The released 0.4.0 | 34.4 s | 5.5 s |
+| This build, as its own previous release | 33.8 s | 3.6 s |
+
+The hold guards against disks that went back while their nodes were stopped. A parent that has just seen its child ready knows better, and skips it. It knows that only in memory, so after a kill the hold applies.
+I had overlooked that old files can be moved into place under a running child. A review by another model found that, so the node must also recover the height that the child last showed.
 
 The node that was down joined 13 s after its start. 0.4.0 refused to start on a node's files afterwards. It was not run on 900 processes, where 750 open motions make each node's list about 300 kB.

@@ -79,9 +79,10 @@ pub fn run<E: Executor>(
     if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
         let (.., listen) = prepare(false)?;
         let upgrade = Upgrade::new(&config, &committee, listen);
-        if process.unless_stopped(upgrade.await_switch())?.transpose()?.is_none() {
+        let Some(shown) = process.unless_stopped(upgrade.await_switch())? else {
             return Ok(ExitCode::SUCCESS);
-        }
+        };
+        process.taken_over_at = shown?;
         withdrawal = Some(upgrade.withdraw_signal());
     }
     let (record, secret, listen) = prepare(process.is_some())?;

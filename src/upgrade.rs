@@ -39,6 +39,7 @@ pub struct Args {
 /// All that every release says of itself in the same way.
 #[derive(Deserialize)]
 struct Glance {
+    ready: bool,
     era: u64,
     height: u64,
     mismatch: Option<String>,
@@ -83,31 +84,31 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
-    pub async fn await_switch(&self) -> anyhow::Result<()> {
+    /// Gives the last height that it showed, if it was running and ready then.
+    pub async fn await_switch(&self) -> anyhow::Result<Option<u64>> {
         // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
         let mut patience = STRANDED_AFTER;
         loop {
             let (committee, has_switched) =
                 read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
-            if has_switched
-                || self.run_previous(committee, patience).await?
-                || self.ask_peers().await?
-            {
+            let shown =
+                if has_switched { None } else { self.run_previous(committee, patience).await? };
+            if has_switched || shown.is_some() || self.ask_peers().await? {
                 tracing::info!(
                     "the network has switched to this release, so --previous is no longer needed"
                 );
-                return Ok(());
+                return Ok(shown);
             }
             patience *= 4;
         }
     }
 
-    /// Returns true at the switch, and false if the node has been stranded for `patience`.
+    /// Returns the node's height at the switch, or `None` if the node has been stranded for `patience`.
     async fn run_previous(
         &self,
         committee: Arc<Committee>,
         patience: Duration,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<u64>> {
         tracing::info!("running the previous release until the network switches");
         let (mut previous, committee) =
             (Previous::start()?, tokio::sync::watch::Sender::new(committee));
@@ -122,18 +123,19 @@ impl<'a> Upgrade<'a> {
                 }
                 let mut known = committee.borrow().clone();
                 let path = format!("/v1/handovers?from={}", known.era());
-                if glance.era > known.era()
+                if glance.ready
+                    && glance.era > known.era()
                     && let Ok(HandoverPage { handovers, .. }) = self.node.read(&path).await
                 {
                     Committee::follow_true(&mut known, &handovers)?;
                     committee.send_replace(known);
                     if handovers.iter().any(|it| names_this_release(&it.changes)) {
                         sleep(LINGER).await;
-                        return Ok(true);
+                        return Ok(Some(glance.height));
                     }
                 }
                 if glance.mismatch.is_some() && moved_at.elapsed() > patience {
-                    return Ok(false);
+                    return Ok(None);
                 }
             }
         };

@@ -117,6 +117,8 @@ def drill(nodes: Network, pause_s: float) -> Json:
         held = [each | {"proof": None} for each in nodes.history(validator)]
         demand(held == expected, f"validator {validator} has other verdicts than were served")
         log = (nodes.folder / f"log{validator}").read_text()
+        is_spared = validator in (DOWN, KILLED) or "holding finality back" not in log
+        demand(is_spared, f"validator {validator} ran through the switch, and yet held")
         demand("has switched to this release" in log, f"validator {validator} has not switched")
     return {"blocks": len(waits), "longest_wait_s": round(max(waits), 1)}
 

@@ -25,13 +25,15 @@ use tokio::{
 /// A process that is to carry a validator or a follower.
 pub struct Process {
     stop: oneshot::Receiver<&'static str>,
+    /// The last height that the previous release showed, if this process ran that until the switch.
+    pub taken_over_at: Option<u64>,
 }
 
 impl Process {
     /// From now on, signals and panics end it as they do a running validator's.
     pub fn begin() -> io::Result<Self> {
         ending::exit_on_panic();
-        Ok(Self { stop: ending::watch_signals()? })
+        Ok(Self { stop: ending::watch_signals()?, taken_over_at: None })
     }
 
     /// For what comes before the validator. `None` after SIGTERM or SIGINT.
@@ -73,7 +75,12 @@ impl Process {
             let listener = TcpListener::bind(api_address)
                 .with_context(|| format!("cannot serve HTTP on {api_address}"))?;
             let api = listener.local_addr()?;
-            let (handle, node) = lattice_node::start(setup)?;
+            let (handle, mut node) = lattice_node::start(setup)?;
+            // Older files could have been moved into place while the previous release ran.
+            let recovered = handle.settled().finality.as_ref().map(|it| it.header.height);
+            if self.taken_over_at.is_some() && recovered >= self.taken_over_at {
+                node.take_over();
+            }
             let (validator, network) = (handle.validator(), *handle.committee().id());
             spawn_http(listener, lattice_api::router(handle, lane, logs::dropped_lines, lattice_pages::routes()))?;
             tracing::info!(validator, %network, %api, "started");
