@@ -4,7 +4,7 @@
 //! miss it too, so those overtake it. Waits are only the word of peers, and slots need not rise, so
 //! neither alone may decide.
 
-use crate::Settings;
+use crate::{settings::Settings, turns::History};
 use lattice_ledger::Ledger;
 use lattice_protocol::ValidatorId;
 use std::{cmp::Reverse, collections::BTreeMap};
@@ -17,21 +17,6 @@ pub(crate) type Waits = BTreeMap<(u16, u32), Vec<Told>>;
 pub(crate) struct Told {
     pub peer: ValidatorId,
     pub wait_us: u64,
-}
-
-/// What a shard has logged.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct History {
-    logged: u64,
-    /// Those of its last few blocks, in no order.
-    recent_slots: [u32; 4],
-}
-
-impl History {
-    pub fn note(&mut self, slot: u32) {
-        self.recent_slots[self.logged as usize % self.recent_slots.len()] = slot;
-        self.logged += 1;
-    }
 }
 
 struct Waiting<'a> {

@@ -1,7 +1,7 @@
 //! The validators' parts in one block. Most blocks concern a few dozen, and every node copies and
 //! goes through these in every height, so the others take no room.
 
-use crate::{DutyKind, Priority};
+use crate::task::{DutyKind, Priority};
 use lattice_protocol::ValidatorId;
 
 /// One validator's part in a block.
@@ -19,10 +19,6 @@ pub(crate) struct Share {
     pub was_asked: bool,
     /// A margin has counted on it.
     pub was_seated: bool,
-    /// W4: others stand in for it.
-    pub is_relieved: bool,
-    /// W5: a dispute would wait for it after nearly all others.
-    pub is_urgent: bool,
 }
 
 const NO_PART: Share = Share {
@@ -33,8 +29,6 @@ const NO_PART: Share = Share {
     spent_us: 0,
     was_asked: false,
     was_seated: false,
-    is_relieved: false,
-    is_urgent: false,
 };
 
 #[derive(Clone, Debug)]
@@ -45,15 +39,20 @@ pub(crate) struct Shares {
 }
 
 impl Shares {
-    pub fn new(validators: u16) -> Self {
-        Self { indices: vec![u16::MAX; validators.into()], held: Vec::new() }
+    pub fn new(validators: usize) -> Self {
+        Self { indices: vec![u16::MAX; validators], held: Vec::new() }
     }
 
     pub fn get(&self, validator: ValidatorId) -> &Share {
-        self.held.get(usize::from(self.indices[usize::from(validator)])).unwrap_or(&NO_PART)
+        let index = self.indices.get(usize::from(validator));
+        index.and_then(|&index| self.held.get(usize::from(index))).unwrap_or(&NO_PART)
     }
 
     pub fn get_mut(&mut self, validator: ValidatorId) -> &mut Share {
+        if self.indices.len() <= validator.into() {
+            // Its seat is newer than the block.
+            self.indices.resize(usize::from(validator) + 1, u16::MAX);
+        }
         let index = &mut self.indices[usize::from(validator)];
         if *index == u16::MAX {
             *index = self.held.len() as u16;

@@ -1,6 +1,6 @@
 use crate::{harness::*, planned::Planned};
 use lattice_ledger::Class;
-use lattice_planner::{Duty, DutyKind, Priority::*};
+use lattice_planner::{Duty, DutyKind, Priority::*, Span};
 use lattice_protocol::*;
 
 const VALIDATORS: u16 = 90;
@@ -90,7 +90,7 @@ fn a_block_with_staked_backers_and_votes_against_it_gets_its_class_first_but_not
         (0..disputes).for_each(|_| _ = disputed(&mut net));
         let (block, _) = net.act(Net::backed);
         net.log(net.net.silent(block)[..2].iter().map(|&by| pass(by, block)));
-        net.log(net.called(block, Seated)[..4].iter().map(|&by| pass(by, block)));
+        net.log(net.net.silent(block)[..4].iter().map(|&by| pass(by, block)));
         let urgent = net.called(block, Urgent).len();
         assert_eq!(urgent > 50, is_urgent, "{urgent}");
     }
@@ -125,31 +125,40 @@ fn others_are_booked_in_place_of_lanes_that_stall() {
 }
 
 #[test]
-fn with_no_lanes_to_spare_the_slowest_put_a_dispute_before_their_seats() {
-    for (absent, urgent) in [(0, vec![]), (28, vec![89])] {
-        let mut net = Planned { net: Net::cold(rules(VALIDATORS, 1, 2)), planner: <_>::default() };
-        let probe_ns = |id| if id == 89 { 3 * PROBE_NS } else { PROBE_NS };
-        let hellos: Vec<_> = (0..VALIDATORS).map(|id| net.net.hello(id, probe_ns(id))).collect();
-        net.act(|net| net.log(&hellos));
-        let block = disputed(&mut net);
-        let silent = net.net.silent(block).into_iter().filter(|&id| id != 89).take(absent);
-        net.log(silent.map(|id| unable(id, block)));
-        net.wait(1);
-        assert_eq!(net.called(block, Urgent), urgent);
-    }
+fn the_lanes_that_an_overdue_dispute_waits_for_put_it_before_even_older_seats() {
+    let mut net = Planned::new(VALIDATORS, 1, 30);
+    let older = net.act(Net::submit);
+    let block = net.act(quick);
+    net.log(net.net.silent(block)[..29].iter().map(|&id| unable(id, block)));
+    let first_duties = |net: &Planned| {
+        let on_both =
+            net.called(older, Seated).into_iter().filter(|&id| net.duty(id, block).is_some());
+        Vec::from_iter(
+            on_both.map(|id| net.planner.agenda(&net.net.ledger, id).duties[0].reference),
+        )
+    };
+    assert!(first_duties(&net).iter().all(|&first| first == older));
+    net.wait(3);
+    let firsts = first_duties(&net);
+    assert!(!firsts.is_empty() && firsts.iter().all(|&first| first == block));
 }
 
 #[test]
-fn so_do_the_last_few_that_it_waits_for() {
-    let mut net = net();
+fn disputes_get_a_loan_and_then_a_sixth_of_lanes_that_are_behind() {
+    let mut net = Planned::under(Rules { window_us: 200 * SECOND, ..rules(VALIDATORS, 1, 2) });
+    net.planner.settings.door = Span::percent(0);
     let block = net.act(quick);
-    net.log(net.net.silent(block)[..29].iter().map(|&id| unable(id, block)));
-    let mut missing = net.net.order(block);
-    missing.retain(|&id| net.duty(id, block).is_some());
-    let (rest, last) = missing.split_at(missing.len() - 6);
-    net.log(rest.iter().map(|&id| guarded(id, block, valid(400))));
-    net.wait(1);
-    assert_eq!(net.called(block, Urgent), last);
+    net.wait(3);
+    let mut heights_ahead = |heights| {
+        let is_ahead = |_: &_| {
+            net.log([]);
+            !net.called(block, Seated).is_empty()
+        };
+        (0..heights).filter(is_ahead).count()
+    };
+    assert_eq!(heights_ahead(30), 30);
+    heights_ahead(10);
+    assert_eq!(heights_ahead(60), 10);
 }
 
 /// Which of so many disputes, all opened at once, have a crew.
@@ -166,8 +175,8 @@ fn crews(rules: Rules, lanes: u64, disputes: usize) -> Vec<bool> {
 #[test]
 fn past_the_ceiling_some_disputes_get_no_crew_unless_there_are_lanes_for_them() {
     let one_lane = crews(rules(VALIDATORS, 1, 2), 1, 40);
-    assert!(!one_lane[..8].contains(&false) && one_lane[..20].contains(&false));
-    assert!(!crews(rules(VALIDATORS, 1, 2), 4, 40)[..20].contains(&false));
+    assert!(!one_lane[..8].contains(&false) && one_lane[..24].contains(&false));
+    assert!(!crews(rules(VALIDATORS, 1, 2), 4, 40)[..24].contains(&false));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{AlarmKind, OWN_PLACES};
-use lattice_planner::Pool;
+use lattice_ledger::{AlarmKind, OWN_PLACES, max_entries};
+use lattice_planner::{Pool, Span};
 use lattice_protocol::*;
 
 /// Increasing, far apart, with a stray high one, decreasing, and scattered.
@@ -33,7 +33,7 @@ impl Full {
     fn at_place(place: usize) -> Self {
         let mut net = Planned::new(90, 1, 1);
         let settings = &mut net.planner.settings;
-        (settings.sure_places, settings.door_us, settings.door_heights) = (place, 0, 0);
+        (settings.sure_places, settings.door) = (place, Span::percent(0));
         let slots = 3_000_001..3_000_000 + place as u32;
         let open = Vec::from_iter(slots.map(|slot| Entry::Block(signed(block(0, slot)))));
         net.act(|net| net.log(&open));
@@ -251,4 +251,36 @@ fn full_lanes_hold_back_no_old_backlog_that_they_can_soon_finish() {
         full.pool.select(&full.net.net.ledger, &full.net.planner, 500, |_| true).entries.len()
     };
     assert_eq!([logged(20, 5), logged(20, 15), logged(100, 15)], [0, 20, 0]);
+}
+
+#[test]
+fn batches_and_spare_places_follow_the_shards() {
+    let room = |shards| {
+        let rules = Rules { shards, ..rules(900, 3, 30) };
+        (max_entries(&rules), Net::cold(rules).ledger.free_spare_places())
+    };
+    assert_eq!([1, 40, 80, 341].map(room), [(3300, 56), (3300, 56), (4680, 112), (6000, 477)]);
+}
+
+#[test]
+fn a_refused_block_holds_its_place_for_less_time_where_most_have_many_lanes() {
+    for (claimants, is_held) in [(0, true), (30, true), (90, false)] {
+        let mut net = Planned::new(90, 3, 12);
+        net.log(Vec::from_iter((0..claimants).map(|id| net.net.lanes(id, 50))));
+        let block = net.act(Net::submit);
+        net.log((0..90).map(|by| pass(by, block)));
+        net.wait(1);
+        assert_eq!(net.net.ledger.used_places(block.shard) == 1, is_held);
+    }
+}
+
+#[test]
+fn a_busy_shard_of_long_blocks_is_not_called_overloaded_for_the_time_that_they_take() {
+    for (back_limit_us, open, is_behind) in
+        [(SECOND, 8, true), (2 * SECOND, 15, false), (2 * SECOND, 16, true)]
+    {
+        let mut net = Planned::under(Rules { back_limit_us, ..rules(90, 3, 12) });
+        net.log((0..open).map(|slot| Entry::Block(signed(block(0, slot)))));
+        assert_eq!(net.net.ledger.full_shard().is_some(), is_behind);
+    }
 }

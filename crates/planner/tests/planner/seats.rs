@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_planner::{DutyKind, Fraction, Planner, Priority::*};
+use lattice_planner::{DutyKind, Planner, Priority::*, Span};
 use lattice_protocol::*;
 
 fn net() -> Planned {
@@ -44,7 +44,7 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     }
 
     // No one answers these, and their queues would bring stand-ins too.
-    net.planner.settings.prompt = Fraction(100, 1);
+    net.planner.settings.prompt = Span::percent(10_000);
     let later = std::iter::repeat_with(|| net.act(Net::submit)).take(30).collect::<Vec<_>>();
     for block in later {
         let holds_a_seat = net.net.order(block)[..15].contains(&silent);
@@ -87,26 +87,36 @@ fn one_old_block_in_20_s_is_run_by_everyone_also_by_those_who_have_restarted() {
 }
 
 #[test]
-fn a_shard_that_floods_waits_behind_the_others() {
-    let mut net = Planned::new(4, 1, 3);
-    let blocks = [block(0, 1), block(0, 2), block(1, 1)];
-    blocks.iter().for_each(|&it| _ = net.act(|net| net.log_one(Entry::Block(signed(it)))));
-    let duties =
-        net.planner.agenda(&net.net.ledger, net.net.order(blocks[2].reference())[0]).duties;
-    assert_eq!(duties.last().unwrap().block, blocks[1]);
+fn a_shard_that_floods_waits_behind_the_others_once_the_lanes_are_full() {
+    for (door, last) in [(0, 1), (10_000, 2)] {
+        let mut net = Planned::new(4, 1, 3);
+        net.planner.settings.door = Span::percent(door);
+        let blocks = [block(0, 1), block(0, 2), block(1, 1)];
+        blocks.iter().for_each(|&it| _ = net.act(|net| net.log_one(Entry::Block(signed(it)))));
+        let rank = |block: &&Block| {
+            let seat = net.called(block.reference(), Seated)[0];
+            net.duty(seat, block.reference()).unwrap().rank
+        };
+        assert_eq!(blocks.iter().max_by_key(rank), Some(&blocks[last]));
+    }
 }
 
 #[test]
-fn two_stand_in_for_a_seat_whose_queue_is_longer_than_both_of_theirs() {
+fn two_stand_in_for_a_seat_with_a_long_queue() {
     let mut net = Planned::new(300, 3, 12);
+    net.planner.settings.first_guess = Span::percent(50);
+    net.planner.settings.door = Span::percent(0);
+    net.log([]);
     let blocks: Vec<_> = (0..24).map(|nth| block(nth % 4, u32::from(nth) + 1)).collect();
     let entries: Vec<_> = blocks.iter().map(|&it| Entry::Block(signed(it))).collect();
     net.act(|net| net.after(SECOND / 2, &entries));
     let spared = |block: &Block| {
         let (order, seated) =
             (net.net.order(block.reference()), net.called(block.reference(), Seated));
-        let spared = order[..15].iter().filter(|id| !seated.contains(id)).count();
-        assert_eq!(seated.len(), 15 + spared);
+        let last = order.iter().position(|id| Some(id) == seated.last()).unwrap();
+        let spared = order[..last].iter().filter(|id| !seated.contains(id)).count();
+        // A backer keeps its seat even if the margin does without it.
+        assert!([0, 2, 4, 6].contains(&(seated.len() - 15 - spared)));
         spared
     };
     let spared: Vec<_> = blocks.iter().map(spared).collect();
@@ -207,6 +217,7 @@ fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
 #[test]
 fn a_shard_gets_its_turn_back_once_those_who_were_against_its_block_are_written_off() {
     let mut net = Planned::new(300, 3, 12);
+    net.planner.settings.door = Span::percent(0);
     let [opposed, other] = [block(0, 1), block(1, 1)];
     net.log([Entry::Block(signed(opposed))]);
     let (opposed, mut liars) = (opposed.reference(), Vec::new());
@@ -226,4 +237,72 @@ fn a_shard_gets_its_turn_back_once_those_who_were_against_its_block_are_written_
     let effects = lattice_ledger::Effects { outvoted, ..net.net.log(&[]) };
     net.planner.follow(&net.net.ledger, &effects);
     assert!(goes_first(&net));
+}
+
+/// Every tenth machine is three times slower than the rest.
+fn with_slow_machines() -> Planned {
+    let mut net = Planned { net: Net::cold(rules(90, 3, 12)), planner: <_>::default() };
+    let probe_ns = |id| if id % 10 == 0 { 3 * PROBE_NS } else { PROBE_NS };
+    let hellos: Vec<_> = (0..90).map(|id| net.net.hello(id, probe_ns(id))).collect();
+    net.act(|net| net.log(&hellos));
+    net
+}
+
+#[test]
+fn slow_machines_are_passed_over_only_on_a_shard_whose_blocks_are_long() {
+    for (length_ms, are_passed_over) in [(200, false), (800, true)] {
+        let (mut net, mut slow_checkers) = (with_slow_machines(), 0);
+        for slot in 0..12 {
+            net.log([Entry::Block(signed(block(0, slot)))]);
+            let block = block(0, slot).reference();
+            let seated = net.called(block, Seated);
+            slow_checkers += seated[3..].iter().filter(|&id| slot > 0 && id % 10 == 0).count();
+            net.read(&seated, block, valid(length_ms));
+        }
+        assert_eq!((net.net.ledger.verdict_count(), slow_checkers == 0), (12, are_passed_over));
+    }
+}
+
+#[test]
+fn answers_that_wait_for_the_log_draw_no_more_runs() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    net.wait(9);
+    let asked = (0..90).filter(|&id| net.planner.was_asked(net.net.open(block), id));
+    assert_eq!(asked.count(), 15 + 2);
+}
+
+#[test]
+fn the_grace_follows_the_longest_block() {
+    for (back_limit_us, is_written_off) in [(SECOND, true), (3 * SECOND, false)] {
+        let mut net = Planned::under(Rules { back_limit_us, ..rules(90, 3, 12) });
+        let block = net.act(Net::submit);
+        let seated = net.called(block, Seated);
+        net.read(&seated[..14], block, valid(400));
+        net.wait(2);
+        assert_eq!(net.planner.is_written_off(seated[14]), is_written_off);
+    }
+}
+
+#[test]
+fn a_run_that_a_tie_waits_for_goes_before_all_seats() {
+    let mut net = Planned::new(4, 1, 2);
+    let block = net.act(Net::submit);
+    let [liar, against, slow, _] = net.net.order(block)[..] else { unreachable!() };
+    net.log([report(liar, block, valid(400)), read(against, block, overrun()), pass(slow, block)]);
+    assert_eq!(net.called(block, Urgent), [slow]);
+}
+
+#[test]
+fn a_lying_leaders_backlog_is_planned_only_as_far_as_the_lanes_soon_get() {
+    for (lanes, is_all_planned) in [(1, false), (16, true)] {
+        let mut net = net();
+        net.log(Vec::from_iter((0..90).map(|id| net.net.lanes(id, lanes))));
+        let blocks = Vec::from_iter((0..320).map(|nth| block(nth % 40, nth.into())));
+        net.log(blocks.iter().map(|&it| Entry::Block(signed(it))));
+        let is_planned = |block: &Block| {
+            (0..90).any(|id| net.planner.was_asked(net.net.open(block.reference()), id))
+        };
+        assert_eq!(blocks.iter().all(is_planned), is_all_planned);
+    }
 }

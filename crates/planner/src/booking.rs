@@ -1,0 +1,91 @@
+//! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
+
+use crate::{door::Room, rescue::Rescue, round::Round, task::Priority};
+use lattice_ledger::Dispute;
+
+/// What one height's booking leaves for the next.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Booking {
+    pub room: Room,
+    /// W5: the time that disputes have taken from seats that were behind, and not earned back.
+    borrowed_us: u64,
+    rescue: Rescue,
+}
+
+impl Booking {
+    pub fn book(&mut self, mut round: Round) {
+        let mut by_turn = Vec::from_iter(0..round.blocks.len());
+        by_turn.sort_by_key(|&block| round.plans[block].turn_us);
+
+        book_the_urgent(&mut round, &by_turn);
+        let mut crews = round.crews_in_order();
+        let ahead = self.disputes_ahead(&round, &crews);
+        ahead.iter().for_each(|&block| _ = round.staff(block, Priority::Seated));
+
+        let rescued = self.rescue.choose(&round, self.room.are_lanes_full);
+        rescued.into_iter().for_each(|block| round.ask_the_unseated(block));
+        let mut calls = Vec::new();
+        for &block in &by_turn {
+            let open = round.blocks[block];
+            if open.dispute().is_some() && open.band.is_none() {
+                round.seat_for_band(block);
+            } else if open.class.is_none() && Room::is_worth_planning(&round) {
+                calls.push((block, round.seat(block)));
+            }
+        }
+        if let Some(block) = rescued {
+            round.ask_everyone(block, round.kind(block), Priority::Seated);
+        }
+        self.room.measure(&round);
+
+        crews.retain(|&block| ahead.contains(&block) || round.staff_behind_seats(block));
+        // A full log explains any silence, and has no room for answers that may not be needed.
+        if !round.lateness.is_log_full {
+            calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
+            round.invite_idle_lanes(&crews);
+            round.invite_to_stalled_blocks(&by_turn);
+        }
+        round.forecast.note_load(round.hoped());
+    }
+
+    /// W5: overdue disputes go before the seats. While those are behind, they get only a loan and a
+    /// share of the time, or objectors could make every block late.
+    fn disputes_ahead(&mut self, round: &Round, crews: &[usize]) -> Vec<usize> {
+        let (settings, step_us) = (round.settings, round.forecast.last_step_us);
+        let is_old = |logged_us| round.ledger.now_us() >= logged_us + settings.old_seats_us;
+        let are_seats_behind = self.room.are_lanes_full
+            || round.blocks.iter().any(|open| open.dispute().is_none() && is_old(open.logged_us));
+        self.borrowed_us = self.borrowed_us.saturating_sub(settings.disputes_share.of(step_us));
+        let may_go_ahead = !are_seats_behind || self.borrowed_us < settings.loan_us;
+        let borrows = |block| may_go_ahead && round.is_overdue(block);
+        if are_seats_behind && crews.iter().any(|&block| borrows(block)) {
+            self.borrowed_us += step_us;
+        }
+        crews.iter().copied().filter(|&block| borrows(block) || round.is_closing(block)).collect()
+    }
+}
+
+/// The few runs that a verdict could otherwise wait for until it is too late.
+fn book_the_urgent(round: &mut Round, by_turn: &[usize]) {
+    round.ask_at_the_last_chance();
+    for &block in by_turn {
+        round.ask_before_it_is_abandoned(block);
+        round.ask_openers(block);
+        // B4: a tie waits for those who have only passed.
+        if round.blocks[block].polled_us.is_some() && round.blocks[block].class.is_none() {
+            round.run_on(block, Priority::Urgent);
+        }
+    }
+    let bad = Vec::from_iter(by_turn.iter().copied().filter(|&it| round.plans[it].looks_bad));
+    // In a storm there are no lanes for runs that may not be needed. Counts of lanes can be false, but
+    // a dispute that is old shows the same.
+    let (settings, now_us) = (round.settings, round.ledger.now_us());
+    let is_old = |(_, it): (_, Dispute)| {
+        it.quorum_us.is_none() && now_us >= it.opened_us + settings.stalled_after_us
+    };
+    if round.forecast.for_each_lane(round.disputes + bad.len()) <= settings.few_disputes_max
+        && !round.ledger.disputes().any(is_old)
+    {
+        bad.into_iter().for_each(|block| round.hasten_class(block));
+    }
+}

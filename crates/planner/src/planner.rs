@@ -1,0 +1,116 @@
+//! The planner's state, and the steps that follow each height.
+
+use crate::{
+    booking::Booking, demand, forecast::Forecast, lateness::Lateness, line::Waits, margins::Goal,
+    plan::Plan, review::Review, round::Round, settings::Settings, task::may_answer, turns::Turns,
+};
+use lattice_ledger::{Effects, LIST_AGES, Ledger, OpenBlock, SkipList, Vote};
+use lattice_protocol::{Block, BlockRef, ValidatorId};
+use std::collections::BTreeSet;
+
+/// Call [`Planner::follow`] after each height. A new planner may start at any height.
+#[derive(Clone, Debug, Default)]
+pub struct Planner {
+    pub settings: Settings,
+    /// One for each open block, in the ledger's order.
+    pub(crate) plans: Vec<Plan>,
+    pub(crate) forecast: Forecast,
+    pub(crate) lateness: Lateness,
+    turns: Turns,
+    booking: Booking,
+}
+
+impl Planner {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, ..Self::default() }
+    }
+
+    /// Plans anew for `ledger`, whose last height had these `effects`.
+    pub fn follow(&mut self, ledger: &Ledger, effects: &Effects) {
+        for accepted in &effects.accepted {
+            let open = &accepted.open;
+            self.turns.note_length(open.block.shard, demand::length_us(ledger.rules(), accepted));
+            // W10: those who were against it have been outvoted, so its shard owes nothing.
+            if let Some(index) = self.index(open) {
+                self.turns.surcharge(open, &mut self.plans[index].ticket, 0);
+            }
+        }
+        let Self { settings, plans, forecast, lateness, turns, booking } = self;
+        forecast.pass_time(settings, (ledger, effects), plans);
+        lateness.judge(settings, (ledger, effects), forecast, plans);
+        forecast.clear(ledger, |id| lateness.credible_lanes(id));
+        let is_crowded = booking.room.was_shut_within(settings.turns_for_us, ledger);
+        let review = Review { settings, ledger, forecast, lateness, is_crowded };
+        *plans = review.renew(std::mem::take(plans), turns);
+        booking.book(Round::new(settings, ledger, lateness, plans, forecast));
+    }
+
+    /// The skip list that an honest leader names, sorted.
+    pub fn skipped(&self) -> &[ValidatorId] {
+        &self.lateness.named
+    }
+
+    /// Whether margins no longer count on its answers. It needs a height to have been followed.
+    pub fn is_written_off(&self, validator: ValidatorId) -> bool {
+        self.lateness.is_written_off(validator)
+    }
+
+    /// Whether the validator has been asked to run this block, other than for a head start.
+    pub fn was_asked(&self, open: &OpenBlock, validator: ValidatorId) -> bool {
+        self.plan(open).is_some_and(|plan| plan.share(validator).was_asked)
+    }
+
+    /// For how long its answer has been due.
+    pub fn overdue_us(&self, open: &OpenBlock, validator: ValidatorId) -> u64 {
+        self.plan(open).map_or(0, |plan| self.forecast.overdue_us(plan, validator))
+    }
+
+    /// The fewest validators whose approval would take an undisputed block to its next step.
+    pub fn fewest_awaited(ledger: &Ledger, open: &OpenBlock) -> Vec<ValidatorId> {
+        let is_awaited = |&id: &ValidatorId| may_answer(open, id);
+        let fewest = if open.backed_us.is_none() {
+            let vote = |id| if may_answer(open, id) { Vote::Quick } else { open.vote(id) };
+            let front = ledger.backing_prefix(open, vote);
+            front.map(|front| front.iter().copied().filter(is_awaited).collect())
+        } else {
+            let ways = Goal::Accept.ways(ledger.rules_of(open), open);
+            let fronts = ways.filter_map(|way| Some(way.walked(way.prefix(|_| true)?)));
+            fronts.map(|front| Vec::from_iter(front.filter(is_awaited))).min_by_key(Vec::len)
+        };
+        fewest.unwrap_or_else(|| open.order.validators.iter().copied().filter(is_awaited).collect())
+    }
+
+    /// Whether a leader would log this block now, if it held no other.
+    pub fn has_room_for(&self, ledger: &Ledger, block: &Block) -> bool {
+        !self.admit(ledger, &Waits::from([((block.shard, block.slot), Vec::new())])).is_empty()
+    }
+
+    pub(crate) fn admit(&self, ledger: &Ledger, waits: &Waits) -> BTreeSet<(u16, u32)> {
+        self.booking.room.admit(&self.settings, ledger, &self.turns, waits)
+    }
+
+    /// Whether a block that has waited so long has been turned away. A leader hears of that a little
+    /// later than the client, and may have room again by then.
+    pub(crate) fn has_turned_away(&self, ledger: &Ledger, wait_us: u64) -> bool {
+        let after_us = self.settings.turned_away_after_us;
+        wait_us >= after_us
+            && self.booking.room.was_shut_within(after_us + self.forecast.last_step_us, ledger)
+    }
+
+    /// W12: many are missing whom new blocks do not skip yet, and the lanes are full for it.
+    pub(crate) fn awaits_skip_list(&self, ledger: &Ledger) -> bool {
+        // The longest of a few terms, since a leader that has just started names no one.
+        let skipped = ledger.skip_lists().skip(LIST_AGES[0] * 4 / 5).map(SkipList::len).max();
+        self.forecast.full_percent > 33
+            && self.skipped().len() > skipped.unwrap_or(0) + ledger.seats().faulty() / 4
+    }
+
+    pub(crate) fn plan(&self, open: &OpenBlock) -> Option<&Plan> {
+        Some(&self.plans[self.index(open)?])
+    }
+
+    fn index(&self, open: &OpenBlock) -> Option<usize> {
+        let place = |block: &BlockRef| (block.shard, block.slot);
+        self.plans.binary_search_by_key(&place(&open.reference), |it| place(&it.block)).ok()
+    }
+}

@@ -1,0 +1,85 @@
+//! The safety net (W9): what is asked of lanes whom the plan does not need, in case the plan is wrong.
+
+use crate::{
+    round::Round,
+    task::{DutyKind, Priority, may_answer},
+};
+use lattice_ledger::Phase;
+use lattice_protocol::BlockRef;
+
+/// The latest period of log time, and the old block that everyone runs in it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Rescue {
+    period: u64,
+    block: Option<BlockRef>,
+}
+
+impl Rescue {
+    /// It goes by log time, so nodes whose plans differ agree on it.
+    pub fn choose(&mut self, round: &Round, are_lanes_full: bool) -> Option<usize> {
+        let (settings, now_us) = (round.settings, round.ledger.now_us());
+        let period = now_us / settings.rescue_every_us;
+        if self.period != period {
+            // Full lanes explain much of a block's age.
+            let from_us = settings.rescue_from_us << u8::from(are_lanes_full);
+            let mut old = round.blocks.clone();
+            old.retain(|open| open.dispute().is_none() && now_us >= open.logged_us + from_us);
+            old.sort_by_key(|open| open.logged_us);
+            // They take turns, or one that no one can answer would keep the others out. A period is
+            // used up only by a block.
+            *self = match period.checked_rem(old.len() as u64) {
+                Some(turn) => Self { period, block: Some(old[turn as usize].reference) },
+                None => Self { block: None, ..*self },
+            };
+        }
+        self.block.and_then(|block| round.plans.iter().position(|it| it.block == block))
+    }
+}
+
+impl Round<'_> {
+    /// Those with a seat come to the rescued block in its turn. Sooner, it would put off their older blocks.
+    pub fn ask_the_unseated(&mut self, block: usize) {
+        for id in self.everyone() {
+            if !self.plans[block].share(id).was_seated {
+                self.ask(block, id, self.kind(block), Priority::Seated);
+            }
+        }
+    }
+
+    /// The plan may be counting on the dead. They go unblamed while over `n − q` look late, and
+    /// on a node that has just started and has seen no one answer.
+    pub fn invite_to_stalled_blocks(&mut self, by_turn: &[usize]) {
+        let since_us = self.ledger.now_us().checked_sub(self.settings.stalled_after_us);
+        let is_stalled = |&block: &usize| Some(self.blocks[block].answered_us) <= since_us;
+        let stalled = by_turn.iter().copied().filter(is_stalled);
+        let stalled = Vec::from_iter(stalled.take(self.settings.calm_disputes_max));
+        if stalled.is_empty() {
+            return;
+        }
+        let idle: Vec<_> = self.everyone().filter(|&id| self.forecast.free_us(id) == 0).collect();
+        for block in stalled {
+            idle.iter().for_each(|&id| self.ask(block, id, self.kind(block), Priority::Spare));
+        }
+    }
+
+    /// Five minutes without an answer reject a block (B7), however good it is. On overloaded
+    /// lanes its turn may not come in that time, and a long run is put off again and again.
+    pub fn ask_before_it_is_abandoned(&mut self, block: usize) {
+        let open = self.blocks[block];
+        if self.ledger.now_us() >= open.answered_us + self.settings.longest_silence_us {
+            let silent = open.order.validators.iter().filter(|&&id| may_answer(open, id));
+            let hoped = silent.filter(|&&id| !self.lateness.is_silent(id));
+            for &id in hoped.take(self.settings.openers).collect::<Vec<_>>() {
+                self.ask(block, id, self.kind(block), Priority::Urgent);
+            }
+        }
+    }
+
+    pub fn kind(&self, block: usize) -> DutyKind {
+        match self.blocks[block].phase {
+            Phase::Backing => DutyKind::Back,
+            Phase::Checking => DutyKind::Check,
+            Phase::Disputed(_) => DutyKind::Dispute,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Past its capacity a network goes on at that capacity, and recovers by itself.
+
+use lattice_ledger::max_entries;
+use lattice_testnet::{
+    audit::Promise,
+    plan::Plan,
+    records::Records,
+    scenario::Scenario,
+    sim::{Timing, simulate},
+    summary::Summary,
+};
+use std::time::Duration;
+
+const OVERLOAD: Duration = Duration::from_secs(80);
+
+fn heights_of(height_ms: u64, round_ms: u64) -> Timing {
+    let [height_interval, vote_round] = [height_ms, round_ms].map(Duration::from_millis).map(Some);
+    Timing { height_interval, vote_round, ..Timing::default() }
+}
+
+fn summary(text: &str, timing: Timing) -> Summary {
+    Summary::of(&simulate(Plan::new(Scenario::parse(text).unwrap()), timing))
+}
+
+/// After the overload, each shard sends only every eighth block.
+fn overloaded(text: &str, timing: Timing) -> Records {
+    let mut plan = Plan::new(Scenario::parse(&format!("duration = '260s'\n{text}")).unwrap());
+    plan.blocks.retain(|it| it.due < OVERLOAD || (it.slot + u32::from(it.shard)) % 8 == 0);
+    simulate(plan, timing)
+}
+
+#[track_caller]
+fn assert_carries(records: &Records, blocks_per_s: f64, calm_wait_s: f64) {
+    let summary = Summary::of(records);
+    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert_eq!(summary.whole.verdicts, summary.whole.blocks, "{summary}");
+    let finals_s = records.blocks.iter().filter_map(|block| block.final_s);
+    let delivered = finals_s.filter(|final_s| (40.0..100.0).contains(final_s)).count();
+    assert!(delivered as f64 / 60.0 >= 0.9 * blocks_per_s, "{delivered} in a minute\n{summary}");
+    let at_the_door = records.blocks.iter().filter(|it| it.taken_s > Some(it.submitted_s + 20.0));
+    assert!(at_the_door.count() > delivered / 2, "the backlog did not wait at the door");
+    let last = records.blocks.iter().filter(|block| block.submitted_s > 240.0);
+    let longest_s = last.map(|it| it.final_s.unwrap() - it.submitted_s).fold(0.0, f64::max);
+    assert!(longest_s <= calm_wait_s, "blocks still wait {longest_s} s");
+}
+
+#[test]
+fn lanes_that_are_offered_twice_what_they_carry_deliver_nine_tenths_of_it() {
+    let network = |slot_ms| {
+        format!(
+            "network = {{ validators = 150, shards = 40, slot = '{slot_ms}ms', checkers = 30 }}
+            hardware.jitter = 0.12"
+        )
+    };
+    let at_capacity = summary(&format!("duration = '2m'\n{}", network(5000)), Timing::default());
+    assert!(at_capacity.longest_wait_s < Some(15.0), "{at_capacity}");
+    assert_carries(&overloaded(&network(2500), Timing::default()), 8.0, 5.0);
+}
+
+#[test]
+fn so_does_a_log() {
+    let text = "network = { validators = 150, shards = 40, slot = '1500ms', checkers = 30 }
+        traffic.work = '50ms'";
+    // After slow heights a leader fills three-fifths of a batch, and a block takes 35 readings.
+    let entries = max_entries(&Scenario::parse(text).unwrap().rules) * 3 / 5;
+    let records = overloaded(text, heights_of(2500, 1000));
+    assert_carries(&records, entries as f64 / 36.0 / 2.5, 12.0);
+    let runs = Summary::of(&records).executions_per_block.unwrap();
+    assert!(runs <= 45.0, "answers that waited for the log drew more runs: {runs} a block");
+}
+
+#[test]
+fn twice_the_shards_and_lanes_keep_the_minute_on_heights_of_two_seconds_with_a_third_down() {
+    let text = "duration = '90s'\nnetwork.shards = 80\nhardware.lanes = 2\n\
+        groups.down.count = 300\nevent = [{ at = '1s', kind = 'crash', group = 'down' }]";
+    let summary = summary(text, heights_of(2000, 1000));
+    assert!(summary.promises_held && summary.longest_wait_s < Some(30.0), "{summary}");
+    assert!(summary.executions_per_block < Some(85.0), "{summary}");
+}
+
+#[test]
+fn three_times_as_many_keep_it_on_the_slowest_heights() {
+    let text = "duration = '90s'\nnetwork.shards = 120\nhardware.lanes = 3";
+    let summary = summary(text, heights_of(4500, 2400));
+    assert!(summary.promises_held && summary.longest_wait_s < Some(30.0), "{summary}");
+    assert!(summary.executions_per_block < Some(45.0), "{summary}");
+}
