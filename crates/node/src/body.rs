@@ -148,7 +148,7 @@ impl Body {
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
         self.beacon.is_of(draw_key, committee.history(), view)
-            && self.entries.len() <= max_entries(committee.rules().validators)
+            && self.entries.len() <= max_entries(committee.rules())
             && !self.is_padded()
             && self.skips_few_enough(committee.rules())
             && committee.verify_entries(&self.entries)

@@ -96,7 +96,7 @@ impl State {
         Self {
             header,
             digest: header.digest(),
-            entry_limit: max_entries(ledger.rules().validators),
+            entry_limit: max_entries(ledger.rules()),
             ledger,
             frozen,
             planner: Planner::default(),

@@ -190,8 +190,9 @@ fn the_largest_networks_most_reports_fit_a_body_and_no_longer_body_is_read() {
     let [.., Entry::Report(mut report)] = longest_entries(u32::MAX) else { unreachable!() };
     report.message.reading =
         Reading { time_us: 12_000_000, ratio_ppm: 10_000_000, ..report.message.reading };
-    let fullest = body(1, &vec![Entry::Report(report); max_entries(2000)]);
-    assert_eq!(Body::decode(&fullest).unwrap().entries.len(), max_entries(2000));
+    let largest = lattice_protocol::Rules { validators: 2000, shards: 1024, ..Default::default() };
+    let fullest = body(1, &vec![Entry::Report(report); max_entries(&largest)]);
+    assert_eq!(Body::decode(&fullest).unwrap().entries.len(), max_entries(&largest));
     assert!(Body::decode(&[&fullest[..], &vec![0; MAX_BODY_BYTES]].concat()).is_none());
 }
 
@@ -201,7 +202,8 @@ fn a_body_with_more_than_the_most_entries_gets_no_vote() {
         let body = Body::decode(&body(1, &vec![block(0, 1, 1); count])).unwrap();
         body.is_rightly_signed(&COMMITTEE, 1, 0)
     };
-    assert!(is_approved(max_entries(4)) && !is_approved(max_entries(4) + 1));
+    let most = max_entries(COMMITTEE.rules());
+    assert!(is_approved(most) && !is_approved(most + 1));
 }
 
 #[test]

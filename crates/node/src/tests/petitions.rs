@@ -62,7 +62,8 @@ fn the_most_petitions_fit_beside_the_most_entries() {
     petitions.extend(vec![longest(vec![seat]); MAX_MOTION_CHANGES]);
     assert!(fit_a_batch(&petitions) && !fit_a_batch(&[&petitions[..], &petitions[..1]].concat()));
     for kind in 0..longest_entries(0).len() {
-        let entries = (0..max_entries(500)).map(|nth| longest_entries(nth as _)[kind]);
+        let most = max_entries(&Rules { validators: 500, ..Rules::default() });
+        let entries = (0..most).map(|nth| longest_entries(nth as _)[kind]);
         let bytes = Body::encode(
             COMMITTEE.id(),
             1,
