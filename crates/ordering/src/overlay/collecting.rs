@@ -43,14 +43,14 @@ impl Overlay {
 
     pub(super) fn prod_the_silent(&mut self, now: Instant) {
         let (next, mut prods) = (now + self.repair_pause(), Vec::new());
-        let validators = self.committee.rules().validators;
+        let seats = self.committee.seats();
         for (&(view, kind), Collection { tally, prodding }) in &mut self.collections {
             prodding.take_if(|prodding| now >= prodding.until);
             if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
                 prodding.next = next;
-                let silent: Vec<_> = (0..validators).filter(|&peer| !tally.has(peer)).collect();
+                let silent: Vec<_> = seats.ids().filter(|&peer| !tally.has(peer)).collect();
                 // While most are silent they are more likely busy, and copies would be dear.
-                let is_few = silent.len() * 3 <= usize::from(validators) * 2;
+                let is_few = silent.len() * 3 <= seats.count() * 2;
                 let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
                 let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
                 prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));

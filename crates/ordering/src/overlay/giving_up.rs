@@ -64,7 +64,7 @@ impl Overlay {
             given_up.retry_at = now + NULLIFY_RETRY.bound((now - given_up.since) / 8);
             let is_resignation = given_up.is_resignation;
             // The next leader may be down too, and any fixed list of stand-ins could be.
-            let all = self.committee.rules().validators.into();
+            let all = self.committee.seats().count() as u32;
             let volunteers = self.rng.random_ratio(self.timeouts.volunteers().min(all), all);
             self.press_for_next_term(volunteers, now);
             // Whoever missed our resignation would wait out its timeout.

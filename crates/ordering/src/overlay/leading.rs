@@ -1,4 +1,4 @@
-//! Standing for leader, and spreading proposals.
+//! Standing for leader, and proposing.
 
 use super::{Overlay, lottery::Standing};
 use crate::{
@@ -133,7 +133,7 @@ impl Overlay {
             && (due..self.timeouts.deadline()).contains(&now)
         {
             self.life_shown = now;
-            self.send((0..self.committee.rules().validators).collect(), Message::Ticket(ticket));
+            self.send(self.committee.seats().ids().collect(), Message::Ticket(ticket));
         }
     }
 

@@ -61,8 +61,8 @@ impl Overlay {
         if leader == self.me || view < self.progress().view {
             return;
         }
-        let validators = self.committee.rules().validators;
-        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| peer >= validators) {
+        let seats = self.committee.seats();
+        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| !seats.contains(peer)) {
             return self.blame(from, "forged a proposal");
         }
         let is_held = self.proposals.get(&view).is_some_and(|held| held.proposal == proposal);

@@ -69,3 +69,12 @@ fn hours_without_a_leader_leave_a_wait_of_seconds() {
     fail(&mut timeouts, 700, false);
     assert!(fail(&mut timeouts, 1, false) < 7 * SECOND);
 }
+
+#[test]
+fn a_long_proposal_lengthens_its_own_view_and_no_other() {
+    let now = Instant::now();
+    let [mut usual, mut long] = [(); 2].map(|()| Timeouts::new(now));
+    long.allow_for_proposal(SECOND);
+    assert_eq!(fail(&mut long, 1, true), fail(&mut usual, 1, true) + SECOND);
+    assert_eq!(fail(&mut long, 1, true), fail(&mut usual, 1, true));
+}
