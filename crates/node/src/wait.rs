@@ -135,10 +135,13 @@ impl Standstill {
         }
     }
 
-    pub fn wait(&self, now: Instant) -> Option<Wait> {
+    /// A quorum has voted for any batch that was notarized since the node `joined`, and so holds its
+    /// history. Those who lose it must restart, and then say so themselves.
+    pub fn wait(&self, joined: Option<u64>, now: Instant) -> Option<Wait> {
         let (view, is_folder_old) = (self.notarized.0, self.forgotten.is_some());
         let is_stuck = self.lacking_since.is_some_and(|since| now - since >= LACK_TOLD_AFTER);
-        is_stuck.then_some(Wait::History { view, is_folder_old })
+        let may_be_lost = joined.is_none_or(|joined| view < joined);
+        (is_stuck && may_be_lost).then_some(Wait::History { view, is_folder_old })
     }
 
     /// Since the last notarization, or the start.
@@ -150,4 +153,14 @@ impl Standstill {
     pub fn final_age(&self, now: Instant) -> Duration {
         now - self.finalized.1
     }
+}
+
+#[test]
+fn a_node_that_falls_behind_a_congested_log_does_not_take_the_history_for_lost() {
+    let now = Instant::now();
+    let mut standstill = Standstill::new(None, now);
+    standstill.note(Progress { view: 61, notarized: 57, finalized: 50 }, true, now);
+    let wait = |joined| standstill.wait(joined, now + LACK_TOLD_AFTER);
+    let lost = Some(Wait::History { view: 57, is_folder_old: false });
+    assert_eq!([Some(1), Some(58), None].map(wait), [None, lost, lost]);
 }
