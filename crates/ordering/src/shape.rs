@@ -28,7 +28,7 @@ pub struct Shape {
     /// How many the leader sends at first.
     pub sent: usize,
     pub piece_bytes: usize,
-    /// The most relays that a piece goes to, and the most peers that each of them serves.
+    /// The most peers to which a carrier or a relay passes a piece.
     pub width: usize,
 }
 
@@ -45,7 +45,10 @@ impl Shape {
             return Self { needed: 1, sent: 1, piece_bytes: bytes, width };
         }
         let sent = needed + needed.div_ceil(2);
-        Self { needed, sent, piece_bytes: bytes.div_ceil(needed), width }
+        let piece_bytes = bytes.div_ceil(needed);
+        // A carrier that can serve all by itself saves a hop.
+        let width = if piece_bytes * validators <= burst { validators } else { width };
+        Self { needed, sent, piece_bytes, width }
     }
 
     /// The most bytes that a leader may propose. A batch that cannot arrive in its view would be

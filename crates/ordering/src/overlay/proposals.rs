@@ -62,7 +62,8 @@ impl Overlay {
             return;
         }
         let seats = self.committee.seats();
-        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| !seats.contains(peer)) {
+        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| !seats.contains(peer))
+        {
             return self.blame(from, "forged a proposal");
         }
         let is_held = self.proposals.get(&view).is_some_and(|held| held.proposal == proposal);

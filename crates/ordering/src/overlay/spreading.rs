@@ -57,7 +57,7 @@ impl Overlay {
         let pieces = (!shape.is_whole()).then(|| Cut::make(proposal, shape.needed));
         self.spread = Some(Spread { view, shape, pieces, next_serial: 0, wanted_by, sent: now });
         if !shape.is_whole() {
-            self.spread_pieces(view, shape.sent, self.others().collect());
+            self.spread_pieces(view, shape.sent, shape.width, self.others().collect());
             return shape.time_on(self.line) + self.timeouts.delays.round_trip / 2;
         }
         // On a thin line a second copy would only delay the first.
@@ -88,7 +88,7 @@ impl Overlay {
         spread.sent = now;
         let (wanting, shape) = (std::mem::take(&mut spread.wanted_by), spread.shape);
         if !shape.is_whole() {
-            self.spread_pieces(view, shape.needed, wanting);
+            self.spread_pieces(view, shape.needed, shape.width, wanting);
         } else if proposal.batch.body.len() > SMALL_BODY_BYTES {
             self.spread_whole(view, wanting.iter().collect());
         } else {
@@ -127,13 +127,13 @@ impl Overlay {
     }
 
     /// Sends the next `count` pieces to those of `peers` that have not voted, each by another route.
-    fn spread_pieces(&mut self, view: u64, count: usize, peers: Signers) {
+    fn spread_pieces(&mut self, view: u64, count: usize, width: usize, peers: Signers) {
         let proposal = &self.proposals[&view].proposal;
         let (ticket, voters) = (proposal.ticket, self.voters(proposal));
         let has_voted = Signers::from_iter(voters.iter().copied());
         let audience: Signers = peers.iter().filter(|&peer| !has_voted.contains(peer)).collect();
         let helpers = self.helpers(voters, &audience);
-        for route in Route::plan(count, &helpers, audience, self.relay_width()) {
+        for route in Route::plan(count, &helpers, audience, width) {
             let Some(Spread { pieces: Some((cut, pieces)), next_serial, .. }) = &mut self.spread
             else {
                 return;
