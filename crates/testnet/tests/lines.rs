@@ -46,6 +46,16 @@ fn a_far_site_sets_the_pace_only_while_the_quorum_needs_it() {
 }
 
 #[test]
+fn a_leader_that_has_fallen_behind_costs_only_its_timeout() {
+    let summary = with(
+        "lines = { round_trip = '100ms' }
+        groups.mute.count = 20
+        event = [{ at = '0s', kind = 'lag', group = 'mute', loss = 0.99 }]",
+    );
+    assert!(summary.longest_wait_s < Some(30.0), "{summary}");
+}
+
+#[test]
 fn the_designed_network_waits_little_longer_on_ordinary_uplinks_than_on_unlimited_ones() {
     let ordinary = BuiltIn::find("wan-900").unwrap().scenario();
     let mut unlimited = ordinary.clone();

@@ -1,6 +1,9 @@
 //! The network between validators: their uplinks, and the sites at which they stand.
 
-use super::values::{self, Mbit, Period};
+use super::{
+    VERDICT_LIMIT,
+    values::{self, Mbit, Period},
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU16, time::Duration};
 
@@ -36,6 +39,7 @@ impl Default for Lines {
 
 impl Lines {
     pub(super) fn check(&self) -> Result<(), String> {
+        check_length(self.round_trip)?;
         match (self.uplink_mbit, self.most_uplink_mbit) {
             (None, Some(_)) => Err("`most_uplink_mbit` needs `uplink_mbit`".into()),
             (Some(least), Some(most)) if most.0 < least.0 => {
@@ -61,9 +65,18 @@ impl Default for Site {
     }
 }
 
+/// With a longer one no verdict could come in time, and a simulation would run on until the first did.
+fn check_length(Period(round_trip): Period) -> Result<(), String> {
+    match round_trip <= VERDICT_LIMIT {
+        true => Ok(()),
+        false => Err(format!("a round trip must be at most {VERDICT_LIMIT:?}")),
+    }
+}
+
 /// Checks the round trips between the site `name` and the others.
 pub(super) fn check_round_trips(name: &str, sites: &BTreeMap<String, Site>) -> Result<(), String> {
     let given = &sites[name].round_trips;
+    given.values().copied().try_for_each(check_length)?;
     if let Some(stranger) = given.keys().find(|&to| to == name || !sites.contains_key(to)) {
         return Err(format!("`round_trips` names {stranger:?}, which is no other site"));
     }

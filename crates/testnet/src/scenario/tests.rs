@@ -52,6 +52,7 @@ fn errors_name_the_line_and_the_cause() {
         ("\nlines.uplink_mbit = 0".into(), 2, "not from 0.1 to"),
         ("\nlines = { most_uplink_mbit = 10 }".into(), 2, "needs `uplink_mbit`"),
         ("lines = { uplink_mbit = 20, most_uplink_mbit = 10 }".into(), 1, "at least"),
+        ("lines.round_trip = '1h'".into(), 1, "at most 60s"),
         ("lines.loss = 1".into(), 1, "not from 0 to 0.9"),
         ("hardware = { lanes = 4, most_lanes = 2 }".into(), 1, "at least `lanes`"),
         ("\nsites.a = {}\nsites.b = {}".into(), 2, "no round trip is given to \"b\""),

@@ -20,7 +20,7 @@ use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
     Shape,
-    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS},
+    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE},
 };
 use lattice_protocol::{Entry, Signers, ValidatorId};
 use patience::Patience;
@@ -47,6 +47,8 @@ pub(super) struct Lines {
     opened_us: Vec<u64>,
     /// By validator: from when it has sent its entries to the present leader.
     led_from_us: Vec<u64>,
+    /// A leader that has not entered the next view by then is not waited for.
+    awaited_until_us: u64,
     final_us: u64,
     /// What the next leader spends on asking for locks, after a failed term.
     poll_us: u64,
@@ -73,6 +75,7 @@ impl Lines {
             seen_us: zeros.clone(),
             led_from_us: zeros.clone(),
             opened_us: zeros,
+            awaited_until_us: 0,
             final_us: 0,
             poll_us: 0,
             patience: Patience::new(),
@@ -155,7 +158,7 @@ impl Lines {
         let ready_us = Vec::from_iter(self.wires.everyone().map(ready_us));
         let mut votes = Collection::new(&self.wires, leader);
         votes.vote(&mut self.wires, &ready_us);
-        let until_us = notarized_us + micros(PRODDING_LASTS);
+        let until_us = notarized_us + micros(PRODDING_LASTS) + 8 * self.patience.answer_us();
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
         // A later height's finalization covers one that fails, or that misses the watched nodes.
         let Some(Certified { at_us, known_us }) = finalized else { return until_us };
@@ -173,6 +176,7 @@ impl Lines {
 
     /// No batch comes from `now_us` until `until_us`.
     fn idle(&mut self, now_us: u64, until_us: u64) {
+        self.awaited_until_us = until_us;
         for (seen_us, opened_us) in self.seen_us.iter_mut().zip(&mut self.opened_us) {
             *seen_us = now_us.max(*seen_us);
             *opened_us = until_us.max(*seen_us);
@@ -224,6 +228,9 @@ impl Network for Lines {
         entries: &[Entry],
         all: &[Condition],
     ) -> bool {
+        if self.opened_us[usize::from(leader)] > now_us {
+            return self.lose_leader(now_us, all);
+        }
         self.begin_view(all);
         self.wires.forget_before(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
@@ -250,7 +257,9 @@ impl Network for Lines {
         }
         let work_us = check_us + 2 * (costs::SIGN_VOTE_US + costs::CERTIFICATE_US);
         self.present.iter().for_each(|&it| self.wires.meter.note_work(it, work_us));
-        self.patience.note_notarization(self.view_began_us());
+        let began_us = self.view_began_us();
+        self.patience.note_notarization(began_us);
+        self.awaited_until_us = self.patience.deadline_us().max(began_us + micros(SILENCE));
         self.final_us = self.finalize(leader, notarized.at_us).max(self.final_us);
         true
     }
@@ -285,7 +294,8 @@ impl Network for Lines {
 
     fn opening(&self, term: &Term, _: &[Condition]) -> Opening {
         let leader = usize::from(term.leader.unwrap_or_default());
-        let (seen_us, opened_us) = (self.seen_us[leader], self.opened_us[leader]);
+        let opened_us = self.opened_us[leader].min(self.awaited_until_us);
+        let seen_us = self.seen_us[leader].min(opened_us);
         Opening { seen_us, round_us: opened_us - seen_us, earliest_us: opened_us + self.poll_us }
     }
 
