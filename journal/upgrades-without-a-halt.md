@@ -57,4 +57,5 @@ So the parent stops the child, and asks for handovers as a newcomer does, into m
 The hold guards against disks that went back while their nodes were stopped. A parent that has just seen its child ready knows better, and skips it. It knows that only in memory, so after a kill the hold applies.
 I had overlooked that old files can be moved into place under a running child. A review by another model found that, so the node must also recover the height that the child last showed.
 
+A second run of each gave 6.9 and 5.6 s. With 60 nodes on 0.4.0, of which just the 50 needed were ready, the longest wait was 5.6 s, and there was one handover.
 The node that was down joined 13 s after its start. 0.4.0 refused to start on a node's files afterwards. It was not run on 900 processes, where 750 open motions make each node's list about 300 kB.
