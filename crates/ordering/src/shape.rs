@@ -15,8 +15,8 @@ const SMALLEST_PIECE_BYTES: usize = 1700;
 /// From here on most long pieces would wait for the link's repairs at each hop, while enough of the
 /// smallest get through without.
 const CUT_FINE_FROM_LOSS: f64 = 0.015;
-/// It is well within the longest message of the link.
-const LONGEST_WHOLE_AMONG_FEW: usize = 256 << 10;
+/// With the rest of its proposal, it fits one message of the link.
+const LONGEST_WHOLE_AMONG_FEW: usize = 496 << 10;
 /// All the lines on a proposal's way take no longer than this for it, so that its view does not time out.
 pub(crate) const LONGEST_ON_THE_LINES: Duration = Duration::from_millis(1400);
 

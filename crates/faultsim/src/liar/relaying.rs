@@ -51,20 +51,22 @@ mod tests {
     use crate::{
         Outcome, Plan, Summary,
         liar::{Lies, Trick},
-        network::Line,
-        plan::{FOR_GOOD, Fault, Traffic},
+        network::Weather,
+        plan::{Fault, Traffic},
         run,
         tests::plan,
     };
 
-    /// Its lines are so thin, and its batches so long, that most of them go in pieces.
+    /// Its batches are so long, and so many datagrams are lost, that most proposals go in pieces.
     fn busy_network_with_a_lying_third(tricks: &[Trick]) -> Summary {
-        let line = Line::Thin { kbit_s: 4000, queue: 25 };
-        let lines = (0..16).map(|machine| (0, Fault::Line { machine, line, lasts: FOR_GOOD }));
+        let weather = Weather { loss: 0.05, delay: 50, jitter: 20, ..Weather::default() };
         let scenario = "traffic = { work = '5ms', hot_shards = 3, hot_slot = '150ms' }".into();
         let traffic = Traffic { scenario, liars: Vec::new(), lasts: 5000 };
-        let mut plan =
-            Plan { traffic, healed: (0..11).collect(), ..plan(16, 40_000, lines.collect()) };
+        let mut plan = Plan {
+            traffic,
+            healed: (0..11).collect(),
+            ..plan(16, 40_000, vec![(0, Fault::Weather(weather))])
+        };
         for host in &mut plan.hosts[11..] {
             host.lies = Some(Lies { tricks: tricks.to_vec(), gang: (11..16).collect() });
         }

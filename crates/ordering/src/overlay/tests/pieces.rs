@@ -86,15 +86,25 @@ fn a_route_reaches_each_of_its_audience_once() {
 }
 
 #[test]
-fn no_proposal_keeps_an_ordinary_line_busy_for_a_tenth_of_a_second_with_one_piece() {
+fn no_piece_keeps_an_ordinary_line_busy_for_over_an_eighth_of_a_second() {
     for validators in [4, 9, 40, 150, 900, 1023, 2000] {
         for bytes in (0..=MAX_PROPOSAL_BYTES).step_by(997) {
-            let shape = Shape::of(bytes, validators, ORDINARY_LINE, 0.0);
-            assert!(shape.piece_bytes * shape.width < 1_250_000, "{shape:?}");
-            assert!(shape.piece_bytes < 500_000, "the link takes no {shape:?}");
-            assert!(shape.time_on(ORDINARY_LINE) < Duration::from_millis(400), "{shape:?}");
-            assert!(Shape::of(bytes, validators, 1e6, 0.3).piece_bytes < 500_000);
+            for shape in [0.0, 0.3].map(|loss| Shape::of(bytes, validators, ORDINARY_LINE, loss)) {
+                assert!(shape.piece_bytes * shape.width < 1_560_000, "{shape:?}");
+                assert!(shape.piece_bytes <= 496 << 10, "the link takes no {shape:?}");
+                assert!(shape.time_on(ORDINARY_LINE) < Duration::from_millis(400), "{shape:?}");
+            }
         }
+    }
+}
+
+#[test]
+fn the_room_on_a_thin_line_hardly_depends_on_the_number_of_validators() {
+    let four_mbit = 500_000.0;
+    for validators in [4, 40, 150, 2000] {
+        let room = Shape::longest_in_time(validators, four_mbit);
+        assert!((110_000..190_000).contains(&room), "{room} among {validators}");
+        assert_eq!(Shape::longest_in_time(validators, ORDINARY_LINE), MAX_PROPOSAL_BYTES);
     }
 }
 
