@@ -108,6 +108,8 @@ pub const WITNESSES_AWAITED_FOR: Duration = secs(2);
 /// Lost fragments are common, and failing terms are not.
 pub const SOUNDINGS_APART: Duration = secs(60);
 pub const SOUNDINGS_APART_IN_A_STALL: Duration = secs(10);
+/// While a line of about the envelope's rate loses nothing. In a large network every node has slow bursts.
+pub const SOUNDINGS_APART_FOR_SPEED: Duration = secs(600);
 
 // Whom it listens to, and what it logs.
 

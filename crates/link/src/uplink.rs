@@ -8,7 +8,10 @@ use crate::{
     queue::{Destination, Parcel},
     routes::Route,
     sounding::{FIRST_RATE, HASTE, Sounding, is_slow},
-    timers::{GAP_BEFORE_QUESTIONS, GRACE, SOUNDINGS_APART, SOUNDINGS_APART_IN_A_STALL},
+    timers::{
+        GAP_BEFORE_QUESTIONS, GRACE, SOUNDINGS_APART, SOUNDINGS_APART_FOR_SPEED,
+        SOUNDINGS_APART_IN_A_STALL,
+    },
     train::{Part, Train, WITNESSES},
 };
 use lattice_protocol::{Signers, ValidatorId};
@@ -26,6 +29,8 @@ const MISSED_CHECKS: Limit = Limit::per_second(3);
 const MOST_TO_ONE_WITNESS: usize = WINDOW as usize / 2;
 /// A long train is cut into about so many runs, each for one witness and one system call.
 const RUNS: usize = 256;
+/// From here on, a higher rate is not urgent.
+const AMPLE_RATE: f64 = 0.8 * FIRST_RATE;
 
 pub struct Uplink {
     rng: StdRng,
@@ -86,9 +91,12 @@ impl Uplink {
 
     fn is_due(&self, burst: usize, rate: f64, now: Instant) -> bool {
         let has_rested = |rest| self.sounded.is_none_or(|at| now >= at + rest);
-        let is_outdated = has_rested(SOUNDINGS_APART) || burst > 2 * self.sounded_burst;
+        let is_outdated = |rest| has_rested(rest) || burst > 2 * self.sounded_burst;
+        let rest_if_slow =
+            if rate < AMPLE_RATE { SOUNDINGS_APART } else { SOUNDINGS_APART_FOR_SPEED };
         (self.is_stalled && has_rested(SOUNDINGS_APART_IN_A_STALL))
-            || (is_outdated && (self.is_doubted || is_slow(burst, rate)))
+            || (self.is_doubted && is_outdated(SOUNDINGS_APART))
+            || (is_slow(burst, rate) && is_outdated(rest_if_slow))
     }
 }
 

@@ -84,6 +84,15 @@ fn a_line_that_is_overloaded_without_a_break_is_found_too() {
 }
 
 #[test]
+fn a_relay_on_a_line_of_the_envelope_sounds_it_once_and_then_seldom() {
+    let mut mesh = mesh(100.0, 0);
+    burst(&mut mesh, 20_000);
+    assert!(std::mem::take(&mut mesh.dropped_by_queues) > 0, "no train has filled the line");
+    (0..16).for_each(|_| _ = burst(&mut mesh, 20_000));
+    assert_eq!(mesh.dropped_by_queues, 0);
+}
+
+#[test]
 fn a_fast_line_is_used_as_far_as_bursts_need_it() {
     for (bytes, rates) in [(10_000, FIRST_RATE..=FIRST_RATE), (500_000, MOST_RATE..=MOST_RATE)] {
         let mut mesh = mesh(10_000.0, 0);
