@@ -7,7 +7,7 @@ use crate::{
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
-use lattice_link::{DATAGRAM_BYTES, Link, Priority, Socket};
+use lattice_link::{DATAGRAM_BYTES, Link, Priority, Socket, timers::SENT_AT_ONCE};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
     collections::VecDeque,
@@ -16,6 +16,7 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 use tokio::{
     task::unconstrained,
@@ -42,6 +43,8 @@ pub struct Network {
     socket: Box<dyn Socket>,
     /// Rings when the link has more to send.
     next_release: Pin<Box<Sleep>>,
+    /// See [`Self::burst_to_await`].
+    burst_ends: Option<Instant>,
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
@@ -66,6 +69,7 @@ impl Network {
             courier,
             socket,
             next_release: Box::pin(sleep_until(Instant::now())),
+            burst_ends: None,
             tap,
             inbox: VecDeque::new(),
             words: VecDeque::new(),
@@ -118,6 +122,18 @@ impl Network {
             self.peers_shunned += 1;
             self.tap.iter_mut().for_each(|tap| tap.shunned(peer, how));
         }
+    }
+
+    /// Until when the node should put off its votes. Their sync stops the loop, and so the rest of a
+    /// burst, for longer than that takes to leave. Only one burst is waited for at a time.
+    pub fn burst_to_await(&mut self, sync: Duration, now: Instant) -> Option<Instant> {
+        let backlog = self.link.backlog();
+        let is_worth_it = !backlog.is_zero() && backlog + SENT_AT_ONCE < sync;
+        self.burst_ends = match self.burst_ends {
+            Some(end) => (now < end).then_some(end),
+            None => is_worth_it.then(|| now + backlog),
+        };
+        self.burst_ends
     }
 
     fn pace(&mut self) -> Option<Instant> {
