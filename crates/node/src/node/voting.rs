@@ -55,6 +55,10 @@ impl Node {
         self.perform_actions()?;
         let check = self.check_proposal()?;
         self.show_lane();
+        if let Some(end) = self.network.burst_to_await(self.memory.recent_sync(), Instant::now()) {
+            self.leading.propose_at = Some(self.leading.propose_at.map_or(end, |at| at.min(end)));
+            return Ok(if let Check::Lacking(gap) = check { Some(gap) } else { None });
+        }
         let is_awaited = matches!(check, Check::Pending) && !self.overlay.has_given_up();
         if !is_awaited || Instant::now() >= self.overlay.view_began() + self.slack.for_proposal {
             self.overlay.finalize();
