@@ -473,8 +473,8 @@ impl Link {
         }
     }
 
-    /// A request that left before our last sending had arrived gets one fragment, whose arrival
-    /// tells the peer that the rest is lost. So no delay or queue can make us send a message twice.
+    /// A request that left before our last sending had arrived gets only a ping, whose arrival tells
+    /// the peer that the rest is lost. So no delay or queue can make us send a fragment in vain.
     fn repair(
         &mut self,
         peer: ValidatorId,
@@ -487,24 +487,21 @@ impl Link {
         if self.pacer.is_repairing(peer, id) {
             return;
         }
-        let is_early = seen < sending.last_serial;
-        let mut indexes: Vec<_> = missing.iter().collect();
-        if is_early {
-            indexes = indexes.pop().into_iter().collect();
+        let count = missing.count();
+        let route = self.routes.choose(peer, self.now);
+        if seen < sending.last_serial {
+            self.uplink.note_loss(peer, 0.0);
+            let ping = [Body::Control(Control::Ping)];
+            return self.transmit(peer, &route, Purpose::Repair(id), ping, socket);
         }
-        let count = indexes.len();
         self.uplink.note_loss(peer, (count * sending.size) as f64 / message.len() as f64);
-        if !is_early {
-            self.note_vain_repairs(peer, sending.vain_repairs(count));
-            indexes = indexes.repeat(if count <= REPAIRED_TWICE { 2 } else { 1 });
-        }
+        self.note_vain_repairs(peer, sending.vain_repairs(count));
+        let indexes =
+            Vec::from_iter(missing.iter()).repeat(if count <= REPAIRED_TWICE { 2 } else { 1 });
         if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
-            let route = self.routes.choose(peer, self.now);
             let fragments = fragments(id, &message, sending.size, indexes.into_iter());
             self.transmit(peer, &route, Purpose::Repair(id), fragments, socket);
-            if !is_early {
-                self.kept.resent(id, peer, sending.resent(count, self.last_serial(peer)), self.now);
-            }
+            self.kept.resent(id, peer, sending.resent(count, self.last_serial(peer)), self.now);
         }
     }
 

@@ -178,9 +178,6 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         self.traffic.bytes_sent += parcel.datagrams.len() as u64;
-        if priority == Priority::History {
-            self.uplink.doubt();
-        }
         self.pacer.push(parcel, priority, party, self.now);
         self.pacer.release(self.now, socket);
     }

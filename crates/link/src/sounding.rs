@@ -86,13 +86,16 @@ impl Sounding {
             let is_a_guess = outcome.tail_arrived < ENOUGH_ARRIVED && self.rate < rate_tried / 2.0;
             return !is_full || is_a_guess || factor == 1.0 / STEEPEST_FALL;
         }
-        let may_overflow = self.length < 2 * datagrams_in(self.burst as f64)
-            && self.suspected_loss > outcome.lost + LOSS_MARGIN;
+        let telling_length = 2 * datagrams_in(self.burst as f64);
+        let may_overflow =
+            self.length < telling_length && self.suspected_loss > outcome.lost + LOSS_MARGIN;
         let goes_on = match is_full {
             true => outcome.passed > WHOLE_ABOVE && self.wants_more(),
             false => may_overflow || self.wants_more(),
         };
-        self.length = self.full_length().min(self.length * GROWTH);
+        // The witnesses' own lines may be thin, so no train is longer than it must be.
+        let needed = if self.wants_more() { usize::MAX } else { telling_length };
+        self.length = self.full_length().min(self.length * GROWTH).min(needed);
         goes_on && !outcome.was_late
     }
 

@@ -79,7 +79,7 @@ impl Uplink {
     }
 
     /// Any share of what it sends may be lost, and no one would ask for a repair.
-    pub fn doubt(&mut self) {
+    fn doubt(&mut self) {
         (self.is_doubted, self.suspected_loss) = (true, 1.0);
     }
 

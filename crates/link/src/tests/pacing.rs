@@ -75,6 +75,7 @@ fn repairs_start_a_sounding_and_the_next_burst_is_whole() {
 #[test]
 fn a_line_that_is_overloaded_without_a_break_is_found_too() {
     let mut mesh = mesh(30.0, 0);
+    mesh.links[0].note_stall();
     for peer in (1..VALIDATORS).cycle().take(2000) {
         (0..22).for_each(|_| mesh.send_with(Priority::History, 0, &[peer], vec![0; 1100].into()));
         mesh.step();

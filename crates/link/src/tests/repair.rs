@@ -49,3 +49,13 @@ fn a_receiver_knows_what_share_is_lost() {
         assert!((mesh.links[1].loss() - loss).abs() < 0.08, "{}", mesh.links[1].loss());
     }
 }
+
+#[test]
+fn requests_that_a_long_queue_makes_early_draw_no_fragment() {
+    let ([mut us, mut peer, _], now) = (links(), Instant::now());
+    let fragments = send(&mut peer, vec![7; 10_000]);
+    receive(&mut us, &fragments[..3], now);
+    let early = Vec::from_iter((1..=5).flat_map(|n| requests(&mut us, now + n * SECOND / 5)));
+    let drawn = receive(&mut peer, &early, now + SECOND).1;
+    assert!(early.len() == 5 && drawn.concat().len() < DATAGRAM_BYTES);
+}
