@@ -16,7 +16,7 @@ pub use uploads::Uploads;
 
 use crate::{
     Fetch, Fetched, Item,
-    chain::{Chain, Lineage},
+    chain::{Chain, Lineage, SNAPSHOT_HEIGHTS},
     peer::Peer,
 };
 use bytes::Bytes;
@@ -110,6 +110,12 @@ impl CatchUp {
         self.goal.as_ref()
     }
 
+    /// Once a snapshot height lies between the goal and the newest finalized view, that snapshot saves
+    /// all the batches that the goal still lacks.
+    pub fn drop_stale_goal(&mut self, finalized: u64) {
+        self.goal.take_if(|goal| finalized > goal.ballot.view + SNAPSHOT_HEIGHTS);
+    }
+
     pub fn set_goal(&mut self, goal: Option<Quorum>) {
         self.goal = goal;
     }
@@ -172,6 +178,8 @@ impl CatchUp {
                 chain.batches_since_snapshot().filter(is_rooted).map(|at| at.header.verdict_count);
             let owed = counts.chain(self.anchor.as_ref().map(|old| old.owed)).max().unwrap_or(0);
             self.anchor = Some(Anchor { header, proof, linked: header.height, continues, owed });
+            // They are older than the snapshot, and would hold it up.
+            self.batches = None;
         }
     }
 

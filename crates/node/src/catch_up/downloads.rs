@@ -331,7 +331,6 @@ impl Downloads {
 
     /// Returns an item that this completes. Say what it was worth with [`Self::judge`].
     pub fn receive(&mut self, from: Peer, answer: Fetched, now: Instant) -> Option<(Item, Bytes)> {
-        let beside = self.filling_rate(now);
         let waited_ms = ((now - self.epoch).as_millis() as u32).wrapping_sub(answer.stamp);
         let round_trip = Duration::from_millis(waited_ms.into()).min(SOURCE_KEPT_FOR);
         let (download, position) = self.downloads.iter_mut().find_map(|download| {
@@ -356,10 +355,12 @@ impl Downloads {
         if usize::from(piece.count) > download.item.most_pieces() || !transfer.add(piece, now) {
             return None;
         }
-        self.flows
-            .entry(from)
-            .or_insert(Flow::new(round_trip, beside, now))
-            .on_piece(round_trip, is_full, now);
+        if !self.flows.contains_key(&from) {
+            let filling = self.flows.values().filter(|flow| flow.filling_rate(now).is_some());
+            let flow = Flow::new(round_trip, filling.max_by_key(|flow| flow.heard), now);
+            self.flows.insert(from, flow);
+        }
+        self.flows.get_mut(&from)?.on_piece(round_trip, is_full, now);
         let whole = transfer.is_whole().then(|| download.transfers.remove(position).into_bytes());
         if is_first && whole.is_none() {
             download.transfers.retain(|transfer| transfer.started.is_some());

@@ -20,10 +20,18 @@ const FULL_QUEUE_S: f64 = 0.004;
 const LEAST_USUAL_SHARE: f64 = 0.5;
 /// A round is lossy if less than this part of the usual share arrives.
 const LOSSY_BELOW: f64 = 0.9;
-/// Of what arrived when a queue appeared.
+/// Of what arrived when a queue appeared, and of the rate while that queue drains.
 const SHARE_USED: f64 = 0.85;
-/// The share of the rate that is asked for after so many rounds with a queue.
-const DRAINING: [f64; 5] = [1.0, 1.0, 0.6, 0.4, 0.25];
+/// A queue is not the flow's own if so many rounds of halving the rate leave this share of it.
+const ROUNDS_TO_DRAIN: i32 = 4;
+const UNDRAINED_SHARE: f64 = 0.85;
+/// So many of the first pieces, which are sent at once, show the line's speed by how they are spaced.
+const TIMED_PIECES: usize = FIRST_PIECES / 2;
+/// A flow that takes this share of that speed, or at most this rate, is not the cause of a delay.
+const HARMLESS_SHARE: f64 = 0.1;
+const MOST_HARMLESS_RATE: f64 = 500.0;
+/// A delay that rises makes a round or two look as if they had lost most pieces.
+const HARMFUL_OVERFLOWS: u32 = 3;
 const SHORTEST_ROUND_S: f64 = 0.2;
 /// Fewer say little about a rate, so a round waits up to a second for this many.
 const ROUND_PIECES: usize = 12;
@@ -43,8 +51,6 @@ struct Delay {
     last: f64,
     /// Between neighbouring pieces, which a queue delays alike.
     jitter: f64,
-    /// At the end of the last round.
-    standing: f64,
 }
 
 struct Round {
@@ -65,17 +71,25 @@ impl Round {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Starting,
-    /// So many rounds in a row have ended with a queue, or without one.
-    Queued(usize),
+    /// So many rounds in a row have ended with a queue that was no shorter than before.
+    Queued {
+        rounds: i32,
+        longest_s: f64,
+    },
+    /// So many have ended without one.
     Clear(usize),
 }
 
 pub struct Flow {
     delay: Delay,
     rate: f64,
+    /// Delay alone never slows it to less than this.
+    harmless_rate: f64,
+    /// How many rounds in a row have ended with a queue, and have lost most pieces.
+    overflows: u32,
     phase: Phase,
     spent: Limiter,
     round: Round,
@@ -88,13 +102,20 @@ pub struct Flow {
 }
 
 impl Flow {
-    /// `beside` is the rate of a flow that already fills the link, if one does.
-    pub fn new(round_trip: Duration, beside: Option<f64>, now: Instant) -> Self {
+    /// `beside` is a flow that already fills the link, if one does. Its queue delays this one too.
+    pub fn new(round_trip: Duration, beside: Option<&Self>, now: Instant) -> Self {
         let trip = round_trip.as_secs_f64();
+        let least = beside.map_or(trip, |Self { delay, .. }| {
+            (trip - (delay.last - delay.least)).max(delay.least).min(trip)
+        });
+        let harmless_rate = beside.map_or(LEAST_RATE, |flow| flow.harmless_rate);
+        let beside = beside.map(|flow| flow.limit().per_second);
         Self {
-            delay: Delay { least: trip, smooth: trip, last: trip, jitter: 0.0, standing: trip },
-            rate: beside.unwrap_or(FIRST_PIECES as f64 / trip.max(SHORTEST_ROUND_S)),
+            delay: Delay { least, smooth: trip, last: trip, jitter: 0.0 },
+            rate: beside.unwrap_or(first_rate(trip)),
             phase: beside.map_or(Phase::Starting, |_| Phase::Clear(0)),
+            harmless_rate,
+            overflows: 0,
             spent: Limiter::default(),
             round: Round::new(now),
             asked: 0.0,
@@ -155,17 +176,23 @@ impl Flow {
         let is_over = is_telling && round_s >= delay.smooth.max(SHORTEST_ROUND_S);
         if self.phase == Phase::Starting {
             self.rate += 1.5 / delay.smooth.max(SHORTEST_ROUND_S / 2.0);
+            if self.arrived[0] == 0.0 && self.round.trips.len() == TIMED_PIECES {
+                let speed = TIMED_PIECES as f64 / round_s;
+                self.harmless_rate = (HARMLESS_SHARE * speed).clamp(LEAST_RATE, MOST_HARMLESS_RATE);
+            }
         }
         if is_over || (self.phase == Phase::Starting && self.queue_s() > QUEUE_S) {
             self.end_round(round_s.max(QUEUE_S));
             self.round = Round::new(now);
         }
-        self.rate = self.rate.clamp(LEAST_RATE, MOST_RATE);
+        self.rate = self.rate.clamp(self.harmless_rate, MOST_RATE);
     }
 
     fn limit(&self) -> Limit {
-        let share = if let Phase::Queued(rounds) = self.phase { DRAINING[rounds] } else { 1.0 };
-        let per_second = self.rate * share;
+        // As with a window of pieces in flight, a queue slows the asking at once, and not a round later.
+        let Delay { least, smooth, last, jitter } = self.delay;
+        let share = (least + jitter + QUEUE_S) / smooth.min(last);
+        let per_second = (self.rate * share.min(1.0)).max(self.harmless_rate);
         Limit { per_second, at_once: (per_second * BURST_S).max(LEAST_BURST) }
     }
 
@@ -180,37 +207,52 @@ impl Flow {
         let earlier = (self.delay.smooth / round_s).min(1.0);
         let share = (arrived / (earlier * self.asked + (1.0 - earlier) * asked)).min(1.0);
         if self.round.standing_delay() < self.delay.least + FULL_QUEUE_S {
-            self.usual_share += (share.max(LEAST_USUAL_SHARE) - self.usual_share) / 4.0;
+            // Pieces past an item's end look lost too, but chance loses in every round.
+            let weight = if share > self.usual_share { 0.5 } else { 0.125 };
+            self.usual_share += weight * (share.max(LEAST_USUAL_SHARE) - self.usual_share);
         }
         let is_lossy = share < LOSSY_BELOW * self.usual_share;
-        let is_queued = self.queue_s() > if is_lossy { FULL_QUEUE_S } else { QUEUE_S };
-        let standing = self.round.standing_delay();
-        let is_draining = standing < self.delay.standing - QUEUE_S;
+        let queue_s = self.queue_s();
+        let is_queued = queue_s > if is_lossy { FULL_QUEUE_S } else { QUEUE_S };
+        let is_overflowing = is_queued && share < LEAST_USUAL_SHARE;
+        self.overflows = if is_overflowing { self.overflows + 1 } else { 0 };
+        if self.overflows >= HARMFUL_OVERFLOWS {
+            // A node that was held up reads many pieces at once, however thin its line is.
+            self.harmless_rate = (self.harmless_rate / 4.0).max(LEAST_RATE);
+        }
         self.arrived.rotate_right(1);
-        (self.asked, self.arrived[0], self.delay.standing) = (asked, arrived, standing);
+        (self.asked, self.arrived[0]) = (asked, arrived);
 
         let best = self.arrived.into_iter().fold(0.0, f64::max);
+        let newly_queued = Phase::Queued { rounds: 1, longest_s: queue_s };
         (self.rate, self.phase) = match self.phase {
-            Phase::Queued(rounds) if is_queued && rounds + 1 < DRAINING.len() => {
-                (self.rate, Phase::Queued(rounds + 1))
+            Phase::Queued { .. } if !is_queued => (self.rate, Phase::Clear(0)),
+            Phase::Queued { longest_s, .. } if queue_s < UNDRAINED_SHARE * longest_s => {
+                (SHARE_USED * self.rate, newly_queued)
             }
-            Phase::Queued(_) if is_queued && is_draining => (self.rate, self.phase),
-            Phase::Queued(_) if is_queued => {
-                // Asking for a quarter has not shortened it, so the queue is not this flow's.
-                self.delay.least = standing;
-                (self.rate / SHARE_USED, Phase::Starting)
+            Phase::Queued { rounds: ROUNDS_TO_DRAIN, .. } => {
+                self.delay.least = self.round.standing_delay();
+                (
+                    (self.rate * 2f64.powi(ROUNDS_TO_DRAIN)).max(first_rate(self.delay.least)),
+                    Phase::Starting,
+                )
             }
-            Phase::Queued(_) => (self.rate, Phase::Clear(0)),
-            _ if is_queued => {
-                (self.rate.min(SHARE_USED * best / self.usual_share), Phase::Queued(1))
+            Phase::Queued { rounds, longest_s } => {
+                let longest_s = longest_s.max(queue_s);
+                (self.rate / 2.0, Phase::Queued { rounds: rounds + 1, longest_s })
             }
-            Phase::Starting if self.rate < 10.0 * best => (self.rate, Phase::Starting),
+            _ if is_queued => (self.rate.min(SHARE_USED * best / self.usual_share), newly_queued),
+            Phase::Starting if asked < 10.0 * best => (self.rate, Phase::Starting),
             // A line that drops without queueing shows only in how little arrives.
             Phase::Starting => (3.0 * best, Phase::Clear(0)),
             Phase::Clear(rounds) => {
-                let gain = if rounds < 3 || is_lossy { 1.2 } else { 2.0 };
+                let gain = if rounds < 3 || is_lossy { 1.2 } else { 1.5 };
                 ((gain * self.rate).min(3.0 * best), Phase::Clear(rounds + 1))
             }
         };
     }
+}
+
+fn first_rate(round_trip_s: f64) -> f64 {
+    FIRST_PIECES as f64 / round_trip_s.max(SHORTEST_ROUND_S)
 }

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 impl Node {
     pub(super) fn fetch(&mut self, gap: Option<Gap>, now: Instant) {
         self.catch_up.plan(gap, &self.chain, self.archive.len(), now);
+        self.catch_up.drop_stale_goal(self.overlay.progress().finalized);
         if let Some(anchor) = self.catch_up.anchor() {
             self.chain.forget_before(anchor.header.view);
         }

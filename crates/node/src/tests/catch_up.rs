@@ -73,6 +73,16 @@ fn a_node_knows_that_it_is_far_behind_before_it_needs_a_snapshot() {
 }
 
 #[test]
+fn a_goal_is_given_up_once_a_newer_snapshot_must_exist() {
+    let (mut laggard, _) = lacking(1..39, Instant::now());
+    let view = laggard.goal().unwrap().ballot.view;
+    laggard.drop_stale_goal(view + SNAPSHOT_HEIGHTS / 2);
+    assert!(laggard.goal().is_some());
+    laggard.drop_stale_goal(view + SNAPSHOT_HEIGHTS + 1);
+    assert!(laggard.goal().is_none());
+}
+
+#[test]
 fn a_snapshot_waits_only_for_verdicts_that_the_node_may_have_signed() {
     let (mut ahead, now) = (empty_chain(), Instant::now());
     let batches: Vec<_> = (0..SNAPSHOT_HEIGHTS).map(|_| grow(&mut ahead)).collect();

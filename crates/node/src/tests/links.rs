@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 /// Peers have taken two more snapshots by then, and have dropped this one.
 const SUPERSEDED_AFTER: Duration = Duration::from_secs(10);
+const PROPOSALS_APART: Duration = Duration::from_millis(250);
 const DATAGRAM_OVERHEAD: usize = 60;
 
 /// The laggard's link. What comes to it waits in a queue, and is dropped if that is full.
@@ -26,6 +27,8 @@ struct Link {
     round_trip_ms: u64,
     jitter_ms: u64,
     queue_ms: u64,
+    /// The share of the line that proposals take.
+    log_share: f64,
     /// What busy hosts add to each way, so many milliseconds after the start.
     lag_ms: fn(u64) -> u64,
     /// Each way.
@@ -33,7 +36,15 @@ struct Link {
 }
 
 const fn link(kbit_s: f64, round_trip_ms: u64) -> Link {
-    Link { kbit_s, round_trip_ms, jitter_ms: 0, queue_ms: 200, lag_ms: |_| 0, loss: 0.0 }
+    Link {
+        kbit_s,
+        round_trip_ms,
+        jitter_ms: 0,
+        queue_ms: 200,
+        log_share: 0.0,
+        lag_ms: |_| 0,
+        loss: 0.0,
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +61,7 @@ enum Peer {
 enum Event {
     Tick,
     Wake,
+    Proposal,
     Request(ValidatorId, Fetch),
     Answer(ValidatorId, Fetched),
 }
@@ -66,6 +78,8 @@ struct Network {
 struct Outcome {
     seconds: f64,
     bytes_sent: usize,
+    /// The share of proposals that did not fit the queue.
+    proposals_cut: f64,
 }
 
 impl Network {
@@ -128,7 +142,9 @@ impl Network {
         let mut uploads: Vec<_> = peers.iter().map(|_| Uploads::new(start)).collect();
         let false_snapshot = peers.iter().any(|peer| matches!(peer, Peer::Lying { .. }));
         let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
-        let mut events = BTreeMap::from([((start, 0), Event::Tick)]);
+        let mut events =
+            BTreeMap::from([((start, 0), Event::Tick), ((start, -2), Event::Proposal)]);
+        let (mut proposals, mut cut) = (0, 0);
         let (mut order, mut held, mut free_at, mut bytes_sent) = (1.., 0, start, 0);
         let (mut first_asked, mut wake, mut gap) = (None, None::<Instant>, Some(self.gap));
         loop {
@@ -145,6 +161,14 @@ impl Network {
             let is_tick = matches!(event, Event::Tick);
             match event {
                 Event::Tick | Event::Wake => {}
+                Event::Proposal => {
+                    let full = free_at.max(now + Duration::from_millis(link.queue_ms));
+                    let end = free_at.max(now) + PROPOSALS_APART.mul_f64(link.log_share);
+                    (free_at, proposals, cut) =
+                        (end.min(full), proposals + 1, cut + u32::from(end > full));
+                    events.insert((now + PROPOSALS_APART, -2), Event::Proposal);
+                    continue;
+                }
                 Event::Request(peer, fetch) => {
                     let kind = peers[usize::from(peer)];
                     let encode = |item: &Item| match (kind, item) {
@@ -192,7 +216,8 @@ impl Network {
             }
             let (tree_size, root) = (self.archive.len(), self.archive.frontier().root());
             if gap.is_none() && held == tree_size {
-                return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent };
+                let proposals_cut = f64::from(cut) / f64::from(proposals);
+                return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent, proposals_cut };
             }
             laggard.set_goal(Some(self.goal.clone()));
             laggard.plan(gap, &behind, 0, now);
@@ -216,7 +241,7 @@ impl Network {
         let round_trip_s = (link.round_trip_ms + link.jitter_ms) as f64 / 1e3;
         let limit_s = 2.0 * self.bytes as f64 / usable + spare_s + 12.0 * round_trip_s;
         for seed in 0..seeds {
-            let Outcome { seconds, bytes_sent } = self.catch_up(link, peers, seed);
+            let Outcome { seconds, bytes_sent, .. } = self.catch_up(link, peers, seed);
             let sent = bytes_sent as f64 * (1.0 - link.loss) / self.bytes as f64;
             println!("{link:?}, {} B: {seconds:.1} of {limit_s:.1} s, sent {sent:.2}", self.bytes);
             assert!(seconds <= limit_s, "{link:?}, seed {seed}: {seconds} s, not {limit_s}");
@@ -261,6 +286,22 @@ fn a_line_with_a_short_queue_is_asked_for_little_more_than_it_carries() {
                 2,
                 4.0,
             );
+        }
+    }
+}
+
+#[test]
+fn history_takes_only_the_room_that_proposals_leave() {
+    let network = Network::with_history(15_000, u64::MAX, 40_000);
+    for (kbit_s, queue_ms) in [(470.0, 1000), (800.0, 600)] {
+        for (log_share, round_trip_ms) in [(0.7, 2), (0.8, 2), (0.7, 100), (0.8, 100)] {
+            let line = Link { queue_ms, log_share, ..link(kbit_s, round_trip_ms) };
+            let Outcome { seconds, proposals_cut, .. } = network.catch_up(line, &HONEST, 0);
+            let least_s = network.bytes as f64 / (125.0 * kbit_s * (1.0 - log_share));
+            println!(
+                "{kbit_s}, {log_share}: {seconds:.0} of {least_s:.0} s, {proposals_cut:.2} cut"
+            );
+            assert!(proposals_cut < 0.1 && seconds < 2.0 * least_s);
         }
     }
 }
