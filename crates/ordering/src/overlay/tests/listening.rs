@@ -115,3 +115,28 @@ fn a_run_that_takes_over_has_no_hold_if_the_record_is_its_own() {
         assert_eq!(network.overlay.is_holding(), holds);
     }
 }
+
+/// The node has joined 5 s after the others, which now answer only what it asks.
+#[test]
+fn among_many_it_ends_its_hold_with_the_others_and_leaves_its_marks_a_few_at_a_time() {
+    let (mut network, mut marked) = (after_a_power_cut(900), Vec::new());
+    (1..900).for_each(|peer| answer(&mut network, peer, Intact));
+    for left_ms in (0..25_000).step_by(50).rev() {
+        assert!(network.overlay.is_holding());
+        for (peer, message) in network.step() {
+            if matches!(message, Message::Ask { .. }) {
+                answer(&mut network, peer, Standing::Holding { left_ms });
+            }
+        }
+    }
+    assert!(!network.overlay.is_holding());
+    network.overlay.saved_voted += 9;
+    for _ in 0..400 {
+        let marks = network.step().into_iter().filter(|(_, it)| matches!(it, Message::Mark(_)));
+        let before = marked.len();
+        marked.extend(marks.map(|(peer, _)| peer));
+        assert!(marked.len() - before < 10);
+    }
+    marked.sort();
+    assert_eq!(marked, Vec::from_iter((1..900).flat_map(|peer| [peer; 2])));
+}
