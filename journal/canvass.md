@@ -45,4 +45,8 @@ Those blocks are now right and late: the longest wait rose from 64 to 74 s, and 
 - **Busy lanes keep finishing,** so some answer would cross each honest proposal on its way. One canvass serves all proposals on a parent and then takes no more answers, so that costs one term at most.
 - **A censor who is made to log the readings fixes the band as the window ends.** A band now always leaves 12 s for the reports. Before, it did so only once a quorum had given readings.
 
+A reviewer (a model that wrote none of the code) then read it, and found a lasting halt. I had compared whole entries, so a liar with two versions of one reading stopped every leader, who can log only one.
+And the count of refusals began anew whenever a proposal named other blocks, which any lying leader could arrange. An answer now counts as left out only if the batch has no version of it, and refusals are counted by height.
+A canvass that began ahead is also repeated if its proposal comes very late.
+
 The simulator of 900 validators has no voters. It ends a censor's term when its batch would be refused, so its test of this case assumes what the whole nodes show.

@@ -420,6 +420,21 @@ fn only_a_block_that_may_be_good_and_is_rejected_counts_as_given_up() {
     }
 }
 
+#[test]
+fn an_answer_is_left_out_only_if_no_version_of_it_is_logged() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.disputed(Class::Short);
+    let author = net.silent(block)[0];
+    let [first, second] = [400, 401].map(|ms| guarded(author, block, valid(ms)));
+    let [reading, rereading] = [400, 401].map(|ms| read(author, block, valid(ms)));
+    assert!(net.ledger.is_left_out(&reading, &[]) && net.ledger.is_left_out(&first, &[reading]));
+    for (answer, logged) in [(second, first), (rereading, reading), (reading, first)] {
+        assert!(!net.ledger.is_left_out(&answer, &[logged]), "{answer:?}");
+    }
+    net.log(&[first]);
+    assert!(!net.ledger.is_left_out(&second, &[]));
+}
+
 /// Voters make a censor log the readings at the last moment, and the reports can only follow them.
 #[test]
 fn a_band_that_is_fixed_as_the_window_ends_leaves_time_for_the_reports() {

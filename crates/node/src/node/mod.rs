@@ -18,7 +18,7 @@ mod voting;
 use crate::{
     Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
-    canvass::Canvass,
+    canvass::Canvasses,
     catch_up::{CatchUp, Uploads},
     chain::{Chain, State},
     courier::Courier,
@@ -76,7 +76,7 @@ pub struct Node {
     // Agreeing on the log.
     overlay: Overlay,
     leading: Leading,
-    canvass: Option<Canvass>,
+    canvasses: Canvasses,
     slack: Slack,
     uptime: Uptime,
 
@@ -174,7 +174,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         },
         overlay,
         leading: Leading::new(now),
-        canvass: None,
+        canvasses: Canvasses::default(),
         slack: Slack::default(),
         uptime: Uptime::new(now),
         chain,
