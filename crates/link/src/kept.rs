@@ -15,13 +15,15 @@ pub struct Sending {
     /// Of a fragment.
     pub size: usize,
     pub last_serial: u64,
+    /// Whether no request for it has been answered yet.
+    pub is_fresh: bool,
     /// How many fragments were last sent again, and how often in a row it was as many.
     resent: (usize, u8),
 }
 
 impl Sending {
     pub fn new(size: usize, last_serial: u64) -> Self {
-        Self { size, last_serial, resent: (0, 0) }
+        Self { size, last_serial, is_fresh: true, resent: (0, 0) }
     }
 
     /// How many repairs in a row have brought nothing, if the peer still lacks `missing` fragments.
@@ -29,9 +31,13 @@ impl Sending {
         if self.resent.0 == missing { self.resent.1 } else { 0 }
     }
 
+    pub fn probed(self) -> Self {
+        Self { is_fresh: false, ..self }
+    }
+
     pub fn resent(self, fragments: usize, last_serial: u64) -> Self {
         let resent = (fragments, self.vain_repairs(fragments).saturating_add(1));
-        Self { last_serial, resent, ..self }
+        Self { last_serial, is_fresh: false, resent, ..self }
     }
 }
 

@@ -473,8 +473,10 @@ impl Link {
         }
     }
 
-    /// A request that left before our last sending had arrived gets only a ping, whose arrival tells
-    /// the peer that the rest is lost. So no delay or queue can make us send a fragment in vain.
+    /// A request that left before our last sending had arrived gets one datagram, whose arrival tells
+    /// the peer that the rest is lost. So no delay or queue can make us send a message twice. The first
+    /// such datagram is the last fragment, which is often all that lacks. Later ones are pings, since
+    /// fragments would keep a full queue full.
     fn repair(
         &mut self,
         peer: ValidatorId,
@@ -491,8 +493,11 @@ impl Link {
         let route = self.routes.choose(peer, self.now);
         if seen < sending.last_serial {
             self.uplink.note_loss(peer, 0.0);
-            let ping = [Body::Control(Control::Ping)];
-            return self.transmit(peer, &route, Purpose::Repair(id), ping, socket);
+            let last = missing.iter().last().filter(|_| sending.is_fresh);
+            let probe = fragments(id, &message, sending.size, last.into_iter()).next();
+            let probe = probe.unwrap_or(Body::Control(Control::Ping));
+            self.kept.resent(id, peer, sending.probed(), self.now);
+            return self.transmit(peer, &route, Purpose::Repair(id), [probe], socket);
         }
         self.uplink.note_loss(peer, (count * sending.size) as f64 / message.len() as f64);
         self.note_vain_repairs(peer, sending.vain_repairs(count));

@@ -51,11 +51,11 @@ fn a_receiver_knows_what_share_is_lost() {
 }
 
 #[test]
-fn requests_that_a_long_queue_makes_early_draw_no_fragment() {
+fn requests_that_a_long_queue_makes_early_draw_one_fragment_in_all() {
     let ([mut us, mut peer, _], now) = (links(), Instant::now());
     let fragments = send(&mut peer, vec![7; 10_000]);
     receive(&mut us, &fragments[..3], now);
     let early = Vec::from_iter((1..=5).flat_map(|n| requests(&mut us, now + n * SECOND / 5)));
     let drawn = receive(&mut peer, &early, now + SECOND).1;
-    assert!(early.len() == 5 && drawn.concat().len() < DATAGRAM_BYTES);
+    assert!(early.len() == 5 && drawn.iter().filter(|datagram| datagram.len() > 100).count() == 1);
 }
