@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// How long after its event a new shard's producer begins. A motion is in force within 80 heights.
 const NEW_SHARD_NOTICE: Duration = Duration::from_secs(60);
+/// And for each shard that is added before it, since motions of 16 gather their approvals in turn.
+const NOTICE_PER_SHARD: Duration = Duration::from_millis(250);
 
 impl Scenario {
     /// How many have been asked for by this time, with the retired ones. They come into force later.
@@ -31,9 +33,12 @@ impl Scenario {
     pub fn is_producing(&self, shard: u16, time: Duration) -> bool {
         // A network that was resized may have fewer shards than were to be idle.
         let busy = self.rules.shards.saturating_sub(self.traffic.idle_shards).max(1);
-        let added = |asked| (self.rules.shards..self.shards_at(asked)).contains(&shard);
+        let is_added = |earlier: u16| {
+            let asked = time.checked_sub(NEW_SHARD_NOTICE + NOTICE_PER_SHARD * earlier.into());
+            asked.is_some_and(|asked| shard < self.shards_at(asked))
+        };
         shard >= self.retired_at(time)
-            && (shard < busy || time.checked_sub(NEW_SHARD_NOTICE).is_some_and(added))
+            && (shard < busy || shard.checked_sub(self.rules.shards).is_some_and(is_added))
     }
 
     fn kinds_by(&self, time: Duration) -> impl Iterator<Item = Kind> {
