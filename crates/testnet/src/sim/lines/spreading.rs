@@ -10,6 +10,9 @@ use lattice_ordering::{Route, Shape};
 use lattice_protocol::{Signers, ValidatorId};
 use rand::seq::SliceRandom;
 
+/// The audience helps itself if the best helpers would each have to send more.
+const COPIES_FROM_A_HELPER: usize = 4;
+
 pub(super) struct Spread {
     leader: ValidatorId,
     shape: Shape,
@@ -61,7 +64,7 @@ impl Spread {
     ) {
         let mut helpers = Vec::from_iter(best.iter().copied().filter(|&it| it != self.leader));
         helpers.shuffle(&mut wires.rng);
-        if helpers.len() < self.shape.width {
+        if helpers.len() * COPIES_FROM_A_HELPER < audience.count() {
             helpers.extend(audience.iter().filter(|peer| !best.contains(peer)));
         }
         for mut route in Route::plan(count, &helpers, audience, self.shape.width) {
