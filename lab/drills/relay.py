@@ -45,6 +45,8 @@ class Relay:
             for ready in select.select(self._sockets, [], [], max(wait, 0))[0]:
                 datagram, (_, port) = ready.recvfrom(1 << 16)
                 sender, receiver = port - self._first_port, self._sockets.index(ready)
+                if not 0 <= sender < len(self._sockets):
+                    continue  # A knock from a new port. No rule could tell whose it is.
                 for _ in range(2 if random.random() < self.duplication else 1):
                     if (delay := self.rule(sender, receiver, len(datagram))) is not None:
                         due = time.monotonic() + delay
