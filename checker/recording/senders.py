@@ -141,7 +141,7 @@ class Senders:
             stranger = message | {"validator": self._rules["validators"]}
         else:
             altered["message"]["units"] += 1
-            stranger = message | {"shard": self._rules["shards"]}
+            stranger = message | {"shard": 1024}  # No motion can add it.
         forgeries = [
             altered,
             self.sign(stranger),
