@@ -46,13 +46,15 @@ pub struct Clients {
     unmade: Vec<(Millis, PlannedBlock, Option<Kind>)>,
     unlogged: Vec<Unlogged>,
     pub made: Vec<Made>,
+    /// The only shard whose blocks may be refused as retired.
+    retiring: Option<u16>,
 }
 
 impl Clients {
     pub fn new(script: Arc<Script>) -> Self {
         let usual = script.blocks.iter().filter(|block| block.shard != LAST_SHARD);
         let unmade = usual.map(|&block| (block.due.as_millis() as Millis, block, None)).collect();
-        Self { script, unmade, unlogged: Vec::new(), made: Vec::new() }
+        Self { script, unmade, unlogged: Vec::new(), made: Vec::new(), retiring: None }
     }
 
     /// The usual blocks go on for `lasts`. Each of the `last` comes so long after `now`.
@@ -69,6 +71,7 @@ impl Clients {
 
     /// What to submit now. The network has so many `shards`, and a later one's producer has yet to begin.
     pub fn due(&mut self, keys: &Keys, shards: u16, now: Millis) -> Vec<Entry> {
+        self.retiring = keys.retiring;
         self.unmade.retain(|(at, planned, _)| *at > now || planned.shard < shards);
         for (_, planned, kind) in self.unmade.extract_if(.., |(at, ..)| *at <= now) {
             let is_stuck = |it: &Unlogged| {
@@ -104,7 +107,8 @@ impl Clients {
         let is_new = block.message.shard >= SHARDS && standing == Refusal::UnknownShard.into();
         let is_busy = is_new || matches!(standing, Standing::Refused(it) if it.is_temporary());
         // It is owed no verdict, and the checks then allow it none.
-        let is_retired = standing == Refusal::RetiredShard.into();
+        let is_retired =
+            standing == Refusal::RetiredShard.into() && self.retiring == Some(block.message.shard);
         self.made.retain(|made| !is_retired || made.block != block.message.reference());
         ensure!(
             is_logged || is_busy || is_retired,

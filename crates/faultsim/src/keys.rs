@@ -23,6 +23,8 @@ pub struct Keys {
     pub producers: Vec<Secret>,
     /// The seats that rotate, and to which of their spare keys.
     rotations: Vec<(ValidatorId, u16)>,
+    /// The shard that operators ask to retire.
+    pub retiring: Option<u16>,
 }
 
 /// Worked out here, so that the checks do not take the nodes' word for it.
@@ -55,6 +57,7 @@ impl Keys {
             validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
             rotations: Vec::new(),
+            retiring: None,
         }
     }
 
@@ -63,7 +66,8 @@ impl Keys {
             Reform::Rotate(seat, nth) => Some((seat, nth)),
             _ => None,
         });
-        Self { rotations: rotations.collect(), ..self }
+        let retires = |&shard: &u16| reforms.iter().any(|it| it.1 == Reform::RetireShard(shard));
+        Self { rotations: rotations.collect(), retiring: (0..SHARDS).find(retires), ..self }
     }
 
     /// With the genesis file that goes on from `anchor`.
