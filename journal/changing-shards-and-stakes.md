@@ -52,3 +52,14 @@ In a scenario a new shard's blocks begin a minute after its event, and a retired
 The fault simulation has no such care. Its producers send into the retirement, and a block that was refused must never get a verdict. Two authors stand behind each change of stake.
 
 `small-resizing` on 13 real nodes, with 13 disputes and four nodes killed, kept P1 to P7 by both audits. The Python one followed 164 stakes through slashes and handovers.
+
+None of those disputes was open at a handover, since they last about a second. So ten nodes with unequal stakes were started by hand, under the Python audit's load. Two were paused before each of three handovers,
+to hold disputes open. One height before it, two were killed and one of those was wiped. Each time one or two disputes were open. A shard was added, retired and added again, and no check broke.
+Of that shard's 122 blocks, the 68 that `submit` called accepted had verdicts, and the 54 that it refused had none.
+
+That run first reported late blocks, which were the audit's own forgeries: it signed them for "a shard that does not exist", by the number that the motion then added. It now uses 1,024.
+
+A simulated network of 900 grew from 40 shards to 1,024 and changed every stake, and kept the promises. My first try broke P5, since 62 motions take longer than the minute after which the scenario's producers began.
+
+Of 160 fault seeds with these changes, 158 passed. Seed 15000023 was late by 0.26 s, in a run with a handover on syncs of 1.8 s. Seed 15000037 halted: of four, one was dead, and one became a copy just as a newcomer took another's seat.
+The network must wait then, and the simulation's excuse for that missed it by 80 ms. Neither is mended.

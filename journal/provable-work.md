@@ -43,6 +43,16 @@ every flag fell on a validator that was down, lying or on a wrong executor. The 
 **A wrong guess.** My first test made the slowest of seven machines five times slower, and it was flagged. Its ratio was then 11, where a lane can sign no reading at all (E3) and passes on everything.
 With 20 seeds each, ratios of about 5, 7 and 9 were never flagged. At about 10, 3 of 20 were, for as long as the measured ratio was over the limit. That machine does no work that can count, so the docs name it, and the tests stay within the range.
 
+On ten real nodes, `lattice verify --work` and the Python client both proved this after three minutes:
+
+| Validator | Readings | Refuted | Silent | Late readings | Flag |
+|---|---|---|---|---|---|
+| Withholds everything | 0 | 0 | 102 | 0 | `idle` |
+| Honest, and five to six times slower | 0 | 0 | 87 | 5 | None |
+| Reads at 15% | 167 | 145 | 0 | 0 | `often_refuted` |
+
+An earlier try gave each lane a whole core on a crowded host. The lanes got three cores between them and P5 broke, with the same flags.
+
 ## Liars in readings
 
 A vote was refuted only by a margin of 20. But liars who understate vote for the block, so it closes when they and the honest together have 35. The honest alone then lead by about 12.
