@@ -1,5 +1,5 @@
-//! What messages weigh, and what a node's loop spends on them. The times were measured on one core
-//! of an AMD EPYC with IFMA, and hold for every scenario (`journal/lines-in-the-simulator.md`).
+//! What messages weigh, and what a node's loop spends on them. The times are round figures for
+//! one server core with IFMA, and hold for every scenario (`journal/lines-in-the-simulator.md`).
 
 use lattice_protocol::{Entry, Rules};
 
