@@ -42,3 +42,19 @@ It took 560,000 datagrams and 29 core-seconds, which is 14 datagrams for each pa
 | Keep counts of the standings | Each message used to walk all answers several times. Not timed by itself |
 
 Of the 14 datagrams, 5 are questions, 4 are answers, and most of the rest appear by their size to be the link's pings and echoes. Two rounds of questions are the least that rule S4 allows.
+
+## The same three seeds again
+
+These ran on `a5336cf5`, which has the changes above and a reworked link. Times are seconds from the restart, and the middle columns are those of the 600th node.
+
+| Seed | Started | Joined | First verdict | Longest wait | P5 | The machine waited for its host |
+|---|---|---|---|---|---|---|
+| 9101 | 7.0 | 17.9 | 56.0 | **63.2** | **Broken** | 163 s |
+| 9102 | 6.6 | 16.6 | 49.2 | 54.2 | Held | 27 s |
+| 9103 | 6.0 | 16.0 | 44.7 | 48.7 | Held | 10 s |
+
+That is no clear gain, and the logs showed why. Starting a quorum does take 6 to 7 s at this size, and joining 10 s more. The first 300 to 400 nodes then held for 23 to 26 s, but those that had started last held for all 30.
+Rule H2 should have let them end with the rest. It needs the word of 301 peers, and a holder asked eight a round, so it never applied. A holder now also asks a 32nd of the seats in each round, among those whose end it does not know.
+
+In two runs the first finalization also came several seconds after a quorum's holds had ended. Each node sends its mark to all as its hold ends, and again 2 s later, which is 1.6 million datagrams.
+We take that for the cause, though we did not prove it. A node now tells six peers a tick.

@@ -39,3 +39,9 @@ We did not raise the lock in memory: the node could then not vote to finalize th
 ## Verdicts that no one had
 
 The same tester continued a network from a folder whose `verdicts` file was cut. The command said that it kept 253, of which 228 were gone. It now reads them all, unless a node that it asked has every one.
+
+## A laggard passed for the witness
+
+A reviewer (a model that wrote none of the code) then followed the new runbook. A laggard also waits for intact nodes, so the command took its folder, and even sent the operator there.
+It also took a witness that had lost its folder. Strays know which batch they had forgotten, and could name it in their status, but not once they are wiped. We did not build that.
+The command now asks for `--accept-loss` whenever a second node may be the witness, or the folder has a certificate without its batch. The operator must then know which node was up.

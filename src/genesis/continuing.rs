@@ -17,6 +17,8 @@ use std::{
 };
 use url::Url;
 
+/// More heights than this wait for finality only if a hold was cut short.
+const USUALLY_UNFINALIZED: u64 = 4;
 const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -100,9 +102,19 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     };
     let ahead = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
     let mut doubts = Vec::from_iter(ahead.map(Holding::to_string));
-    doubts.extend(better_witness(&folder, &statuses).map(|validator| {
-        format!("nodes have strayed, and validator {validator} may hold what they have forgotten")
-    }));
+    if have_some_strayed(&statuses) || last.height > final_height + USUALLY_UNFINALIZED {
+        doubts.extend(possible_witnesses(&folder, &statuses).map(|validator| {
+            format!(
+                "validator {validator} may hold other batches of these heights, which were served. \
+                 Take the folder of a node that was up until the disks went back"
+            )
+        }));
+        doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
+            format!(
+                "it knows of a batch in view {view} that it lacks, and that may have been served"
+            )
+        }));
+    }
     doubts.extend((missing_verdicts > 0).then(|| {
         format!("it lacks {missing_verdicts} verdicts, and no node that was asked has them all")
     }));
@@ -136,14 +148,12 @@ fn have_some_strayed(nodes: &[&Status]) -> bool {
     nodes.iter().any(|it| it.wait == Some(Wait::Strayed))
 }
 
-/// Beside nodes that have strayed, a witness cannot join. Its batches may have been final, though its
-/// height is no greater than theirs.
-fn better_witness(folder: &FolderView, nodes: &[&Status]) -> Option<ValidatorId> {
+/// Other nodes that cannot join. Their status does not tell a witness from one that had lagged, and
+/// then notarized a rival with those that strayed.
+fn possible_witnesses(folder: &FolderView, nodes: &[&Status]) -> impl Iterator<Item = ValidatorId> {
     let waiting = nodes.iter().filter(|it| matches!(it.wait, Some(Wait::Intact { .. })));
-    let (mut witnesses, own) = (waiting.map(|it| it.validator), folder.label());
-    let is_own = |validator| own.is_some_and(|own| own.validator == validator);
-    let is_needed = have_some_strayed(nodes) && !witnesses.clone().any(is_own);
-    witnesses.next().filter(|_| is_needed)
+    let own = folder.label().map(|label| label.validator);
+    waiting.map(|it| it.validator).filter(move |&validator| Some(validator) != own)
 }
 
 fn newest_in(

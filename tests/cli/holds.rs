@@ -15,6 +15,12 @@ async fn await_hold(homes: &Homes, seconds: u64) {
     homes.until(0, async |api| Some(is_due(api.status().await.ok()?.wait?))).await;
 }
 
+async fn await_wait_for_intact(homes: &Homes, node: usize) {
+    let waits =
+        async |api: &Client| Some(matches!(api.status().await.ok()?.wait?, Wait::Intact { .. }));
+    homes.until(node, waits).await;
+}
+
 #[tokio::test]
 async fn after_a_kill_of_all_they_say_that_they_hold_and_then_go_on_by_themselves() {
     let mut homes = Homes::started();
@@ -168,14 +174,26 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
     (0..3).for_each(|node| homes.start(node));
     await_hold(&homes, 8).await;
     homes.start(3);
-    homes
-        .until(3, async |api| Some(matches!(api.status().await.ok()?.wait?, Wait::Intact { .. })))
-        .await;
+    await_wait_for_intact(&homes, 3).await;
     let all = [0, 1, 2, 3].map(|node| homes.address(node).to_string()).join(" ");
     let continued = format!("genesis --continue genesis.json --out next.json --ask {all}");
     homes.folder.says(&format!("{continued} --data 0/data"), 2, "validator 3 may hold");
     homes.folder.says(&format!("{continued} --data 3/data"), 0, "with 2 verdicts;");
+
+    // The witness loses its folder, and a stray is wiped, so that it looks like another witness.
+    [2, 3].into_iter().for_each(|node| homes.kill(node));
+    homes.shell("mv 3/data kept; rm -r 2/data 2/*.signed*");
+    [2, 3].into_iter().for_each(|node| homes.start(node));
+    for node in [2, 3] {
+        await_wait_for_intact(&homes, node).await;
+    }
+    let unsure = format!("genesis --continue genesis.json --out unsure --data 3/data --ask {all}");
+    for doubt in ["validator 2 may hold", "that it lacks"] {
+        homes.folder.says(&unsure, 2, doubt);
+    }
+
     (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r 3/data; mv kept 3/data");
     homes.shell("mv next.json genesis.json");
     (0..4).for_each(|node| homes.init(node));
     (0..4).for_each(|node| homes.start(node));

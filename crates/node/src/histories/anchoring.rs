@@ -63,6 +63,21 @@ pub fn anchor_in(
 }
 
 impl Node {
+    /// The view of a batch after the anchor's final one that the folder has only a certificate of.
+    pub fn batch_lacking(
+        genesis: &Committee,
+        disk: Arc<dyn Disk>,
+        anchor: &Anchor,
+    ) -> Result<Option<u64>, NodeError> {
+        let records = read(genesis, disk)?;
+        let batches = Batches::of(&records);
+        let ballots = certificates(&records, VoteKind::Notarize).map(|it| it.ballot);
+        Ok(ballots
+            .filter(|it| it.view > anchor.view && !batches.lead_to(it))
+            .map(|it| it.view)
+            .max())
+    }
+
     /// How many final verdicts a data folder has lost, or never fetched. It reads them all.
     pub fn verdicts_lacking(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<u64, NodeError> {
         // Later ones follow from the journal.
