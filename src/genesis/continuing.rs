@@ -120,8 +120,8 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     }));
     ensure!(
         args.accept_loss || doubts.is_empty(),
-        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. Use the folder that \
-         reaches furthest, or confirm with --accept-loss",
+        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. Use a better \
+         folder, or confirm with --accept-loss",
         doubts.join("\n  ")
     );
     let forked = args.forked || anchor.forked || statuses.iter().any(|it| it.fork.is_some());
