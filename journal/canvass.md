@@ -48,5 +48,6 @@ Those blocks are now right and late: the longest wait rose from 64 to 74 s, and 
 A reviewer (a model that wrote none of the code) then read it, and found a lasting halt. I had compared whole entries, so a liar with two versions of one reading stopped every leader, who can log only one.
 And the count of refusals began anew whenever a proposal named other blocks, which any lying leader could arrange. An answer now counts as left out only if the batch has no version of it, and refusals are counted by height.
 A canvass that began ahead is also repeated if its proposal comes very late.
+What is left: liars who each show an answer only to voters can still cost some terms at a height that gives a block up, and 12 at the most.
 
 The simulator of 900 validators has no voters. It ends a censor's term when its batch would be refused, so its test of this case assumes what the whole nodes show.

@@ -104,14 +104,17 @@ impl Canvass {
         }
     }
 
-    /// An answer for whose sake a proposal is to be refused. A forger loses its say.
+    /// An answer for whose sake a proposal is to be refused. A forger loses its say. Each voter
+    /// looks from its own seat on, so that one refusal brings many answers to the next leader.
     pub fn find_left_out(
         &mut self,
+        me: ValidatorId,
         is_left_out: impl Fn(&Entry) -> bool,
         is_signed: impl Fn(&Entry) -> bool,
     ) -> Option<Entry> {
         loop {
-            let (from, answer) = self.answers.iter().find_map(|(&from, answers)| {
+            let mut in_turn = self.answers.range(me..).chain(self.answers.range(..me));
+            let (from, answer) = in_turn.find_map(|(&from, answers)| {
                 Some((from, answers.iter().copied().find(&is_left_out)?))
             })?;
             if is_signed(&answer) {
@@ -140,7 +143,7 @@ mod tests {
         assert_eq!(asks, [true, false, true, true, false]);
         assert_eq!([3, 4].map(|ticks| canvass.conclude(start + TICK * ticks)), [false, true]);
         canvass.note_answers(1, vec![block(0, 1, 1)]);
-        assert_eq!(canvass.find_left_out(|_| true, |_| true), None);
+        assert_eq!(canvass.find_left_out(0, |_| true, |_| true), None);
     }
 
     #[test]
@@ -148,8 +151,8 @@ mod tests {
         let (mut canvass, forged, signed) = (begun(Instant::now()), block(0, 1, 1), block(0, 2, 1));
         canvass.note_answers(1, vec![forged]);
         canvass.note_answers(2, vec![signed]);
-        assert_eq!(canvass.find_left_out(|_| true, |it| *it == signed), Some(signed));
-        assert_eq!(canvass.find_left_out(|_| true, |_| false), None);
+        assert_eq!(canvass.find_left_out(0, |_| true, |it| *it == signed), Some(signed));
+        assert_eq!(canvass.find_left_out(0, |_| true, |_| false), None);
     }
 
     #[test]

@@ -34,7 +34,8 @@ impl Node {
         let is_left_out =
             |it: &Entry| speaks_for(it, &blocks) && parent.ledger.is_left_out(it, &state.entries);
         let is_over = canvass.conclude(now);
-        let found = canvass.find_left_out(is_left_out, |it| committee.verify_entry(it).is_ok());
+        let found = canvass
+            .find_left_out(self.seat.me, is_left_out, |it| committee.verify_entry(it).is_ok());
         self.ask_the_missing(now);
         let Some(answer) = found else { return is_over.then_some(true) };
         if !self.canvasses.may_refuse(state.header.height) {
