@@ -47,12 +47,12 @@ Cells are the median milliseconds to a notarization for **the old way / trees / 
 | | 160 | 385 / 352 / 278 | 591 / 407 / 294 | 913 / 1,211 / 902 (1) | 2,601 (2) / 3,166 (5) / 843 |
 | | 500 | 1,362 (2) / 706 / 369 | 1,377 / 795 / 388 | 2,191 (2) / 2,949 (3) / 1,192 (1) | 4,800 (11) / 6,103 (11) / 1,462 (1) |
 | 900 | 16 | 207 / 208 / 207 | | | |
-| | 160 | 1,160 (1) / 482 / 291 | 1,719 (1) / 684 / 323 | L900 | |
+| | 160 | 1,160 (1) / 482 / 291 | 1,719 (1) / 684 / 323 | 1,861 (1) / 1,642 / 1,222 | |
 | 1,023 | 16 | 211 / 211 / 211 | 246 / 237 / 246 | 697 / 699 / 698 | 1,212 / 1,240 / 968 |
 | | 160 | 1,140 (2) / 494 / 289 | 1,248 / 618 / 313 | 2,207 (2) / 1,841 / 1,063 | 5,000 (5) / 4,039 (2) / 1,131 |
 | | 500 | 1,962 (2) / 961 / 401 | – / – / 426 | – / – / 1,247 (1) | all fail / all fail / – |
 | 2,000 | 16 | 234 / 233 / 234 | | | |
-| | 160 | 1,561 (1) / 609 / 323 | D2000 | L2000 | |
+| | 160 | 1,561 (1) / 609 / 323 | 1,708 / 829 / 390 | 2,824 (1) / 2,057 / 1,276 | |
 
 A dash is a run that was cut off on a busy host, and an empty cell was not run. The runs skipped key agreement and pairing checks, which take no virtual time, with [a second patch](coded-proposals-quick-runs.patch).
 The one failed view in some cells of pieces was not traced. Views of about a second do not all fit their term, which would explain it.
@@ -91,7 +91,9 @@ With 150 processes under `tc`, on 100 Mbit/s and 20 ms queues, in single runs on
 |---|---|---|---|
 | 23 blocks a second | 8.8 in an earlier run | 23.5; 8.3 s | 23.3; 3.3 s |
 | 57 blocks a second | 8.2; stopped | 42.0; 20.6 s | 55.6; 6.0 s |
-REALFAULTS
+
+On the scenario's own lines, with 23 blocks a second and a new seed, every promise held under 30% loss (p99 7.2 s), and with 3% loss and 49 of the 150 killed (9.6 s).
+
 With 900 processes on a quiet 32-core EPYC, `4c28d242` alternated with a copy that never cuts. Both pace.
 
 | Whole → pieces | Protocol cores | Undisputed p99, s | Longest wait, s | Peak Mbit/s: leader | Relay |

@@ -49,24 +49,26 @@ impl Liar {
 #[cfg(test)]
 mod tests {
     use crate::{
-        Outcome, Plan, Summary,
+        Millis, Outcome, Plan, Summary,
         liar::{Lies, Trick},
-        network::Weather,
-        plan::{Fault, Traffic},
+        network::{Line, Weather},
+        plan::{FOR_GOOD, Fault, Traffic},
         run,
         tests::plan,
     };
 
-    /// Its batches are so long, and so many datagrams are lost, that most proposals go in pieces.
-    fn busy_network_with_a_lying_third(tricks: &[Trick]) -> Summary {
+    /// Leaders cut their proposals for either of these.
+    fn thin_lines_and_loss() -> [Vec<(Millis, Fault)>; 2] {
+        let line = Line::Thin { kbit_s: 4000, queue: 25 };
+        let lines = (0..16).map(|machine| (0, Fault::Line { machine, line, lasts: FOR_GOOD }));
         let weather = Weather { loss: 0.05, delay: 50, jitter: 20, ..Weather::default() };
+        [lines.collect(), vec![(0, Fault::Weather(weather))]]
+    }
+
+    fn busy_network_with_a_lying_third(tricks: &[Trick], faults: Vec<(Millis, Fault)>) -> Summary {
         let scenario = "traffic = { work = '5ms', hot_shards = 3, hot_slot = '150ms' }".into();
         let traffic = Traffic { scenario, liars: Vec::new(), lasts: 5000 };
-        let mut plan = Plan {
-            traffic,
-            healed: (0..11).collect(),
-            ..plan(16, 40_000, vec![(0, Fault::Weather(weather))])
-        };
+        let mut plan = Plan { traffic, healed: (0..11).collect(), ..plan(16, 40_000, faults) };
         for host in &mut plan.hosts[11..] {
             host.lies = Some(Lies { tricks: tricks.to_vec(), gang: (11..16).collect() });
         }
@@ -77,13 +79,20 @@ mod tests {
 
     #[test]
     fn relays_that_drop_and_damage_proposals_are_shunned_and_stop_nothing() {
-        let summary = busy_network_with_a_lying_third(&[Trick::Misrelay]);
-        assert!(summary.liars_shunned > 0 && summary.longest_standstill_ms < 10_000, "{summary:?}");
+        for faults in thin_lines_and_loss() {
+            let summary = busy_network_with_a_lying_third(&[Trick::Misrelay], faults);
+            assert!(
+                summary.liars_shunned > 0 && summary.longest_standstill_ms < 10_000,
+                "{summary:?}"
+            );
+        }
     }
 
     #[test]
     fn leaders_that_code_badly_are_shunned_and_their_honest_relays_are_not() {
-        let summary = busy_network_with_a_lying_third(&[Trick::Miscode]);
-        assert!(summary.liars_shunned > 0, "{summary:?}");
+        for faults in thin_lines_and_loss() {
+            let summary = busy_network_with_a_lying_third(&[Trick::Miscode], faults);
+            assert!(summary.liars_shunned > 0, "{summary:?}");
+        }
     }
 }

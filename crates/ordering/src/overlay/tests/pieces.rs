@@ -88,9 +88,10 @@ fn a_route_reaches_each_of_its_audience_once() {
 #[test]
 fn no_piece_keeps_an_ordinary_line_busy_for_over_an_eighth_of_a_second() {
     for validators in [4, 9, 40, 150, 900, 1023, 2000] {
+        let longest_burst = if validators == 4 { 1_560_000 } else { 1_250_000 };
         for bytes in (0..=MAX_PROPOSAL_BYTES).step_by(997) {
             for shape in [0.0, 0.3].map(|loss| Shape::of(bytes, validators, ORDINARY_LINE, loss)) {
-                assert!(shape.piece_bytes * shape.width < 1_560_000, "{shape:?}");
+                assert!(shape.piece_bytes * shape.width < longest_burst, "{shape:?}");
                 assert!(shape.piece_bytes <= 496 << 10, "the link takes no {shape:?}");
                 assert!(shape.time_on(ORDINARY_LINE) < Duration::from_millis(400), "{shape:?}");
             }
