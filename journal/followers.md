@@ -77,12 +77,18 @@ Now one task reads each height once, and streams that are within 512 verdicts fi
 The lag includes a pairing and a sync of the journal. Every stream is woken at every height, also if its shard has nothing. A channel for each shard would save most of the second row's CPU, and was not needed.
 Flushing the archive before each answer, in place of a journal, would have cost five syncs and a new 4 KiB page for each height: 790 MB a day of padding.
 
+## On a quiet machine
+
+Three runs on 32 idle cores gave a p99 of 80, 65 and 53 ms for the streams on 40 shards, and at most 192 ms. The day took 19.5, 17.4 and 17.8 s. The peak was 88 MiB.
+I had expected the busy machine's figures to be much worse than these, and they are not.
+
 ## What was attacked
 
-| On real processes, with a day of history | Result |
+| On real processes | Result |
 |---|---|
 | 25 kills at random moments of the start and the fetch | It went on each time, and 150 sampled verdicts were the validator's |
 | 200 kB of noise in each of three files, and 30 MB cut off | Healthy in 11.7 s |
+| Three of four validators go back to snapshots, and the follower knows only one of them | All three stop. Before `/v1/proofs` existed, they went on and denied the verdict |
 | A disk of 30 MB | Exit 3 with the cause, twice. With room again it caught up in 17 s |
 
 The tests fail each disk operation in turn and then cut the power. The test of rivals found that the evidence was kept only while errors were logged: it was stored inside the argument of a log macro.
