@@ -38,6 +38,9 @@ impl Booking {
         }
         self.room.measure(&round);
 
+        if !round.lateness.is_log_full {
+            round.ask_while_heights_remain(&by_turn);
+        }
         crews.retain(|&block| ahead.contains(&block) || round.staff_behind_seats(block));
         // A full log explains any silence, and has no room for answers that may not be needed.
         if !round.lateness.is_log_full {
@@ -80,9 +83,8 @@ fn book_the_urgent(round: &mut Round, by_turn: &[usize]) {
     // In a storm there are no lanes for runs that may not be needed. Counts of lanes can be false, but
     // a dispute that is old shows the same.
     let (settings, now_us) = (round.settings, round.ledger.now_us());
-    let is_old = |(_, it): (_, Dispute)| {
-        it.quorum_us.is_none() && now_us >= it.opened_us + settings.stalled_after_us
-    };
+    let old_us = settings.stalled_after_us.max(settings.last_heights * round.forecast.step_us);
+    let is_old = |(_, it): (_, Dispute)| it.quorum_us.is_none() && now_us >= it.opened_us + old_us;
     if round.forecast.for_each_lane(round.disputes + bad.len()) <= settings.few_disputes_max
         && !round.ledger.disputes().any(is_old)
     {

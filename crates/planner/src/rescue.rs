@@ -4,7 +4,7 @@ use crate::{
     round::Round,
     task::{DutyKind, Priority, may_answer},
 };
-use lattice_ledger::Phase;
+use lattice_ledger::{DUE_AGE_US, Phase};
 use lattice_protocol::BlockRef;
 
 /// The latest period of log time, and the old block that everyone runs in it.
@@ -59,6 +59,24 @@ impl Round<'_> {
         let idle: Vec<_> = self.everyone().filter(|&id| self.forecast.free_us(id) == 0).collect();
         for block in stalled {
             idle.iter().for_each(|&id| self.ask(block, id, self.kind(block), Priority::Spare));
+        }
+    }
+
+    /// On slow heights a block has too few of them left to be asked of a few validators at a time. It
+    /// goes to all who could answer in the next, for as many blocks as a batch has room for.
+    pub fn ask_while_heights_remain(&mut self, by_turn: &[usize]) {
+        let (step_us, rules) = (self.forecast.step_us, self.ledger.rules());
+        let end_us = self.ledger.now_us() + self.settings.last_heights * step_us;
+        let is_short = |&block: &usize| {
+            (self.ledger.now_us()..end_us).contains(&(self.blocks[block].logged_us + DUE_AGE_US))
+        };
+        let most = self.settings.least_entry_limit(rules) / self.ledger.seats().count();
+        for block in Vec::from_iter(by_turn.iter().copied().filter(is_short).take(most)) {
+            for id in self.everyone() {
+                if self.forecast.finish_us(&self.plans[block], id) <= step_us {
+                    self.ask(block, id, self.kind(block), Priority::Booked);
+                }
+            }
         }
     }
 

@@ -109,14 +109,19 @@ fn two_stand_in_for_a_seat_with_a_long_queue() {
     net.log([]);
     let blocks: Vec<_> = (0..24).map(|nth| block(nth % 4, u32::from(nth) + 1)).collect();
     let entries: Vec<_> = blocks.iter().map(|&it| Entry::Block(signed(it))).collect();
-    net.act(|net| net.after(SECOND / 2, &entries));
+    // Backers are never passed over, so they vouch first.
+    net.act(|net| {
+        net.after(SECOND / 2, &entries);
+        for block in blocks.iter().map(Block::reference) {
+            net.read_all(&net.order(block)[..3], block, valid(500));
+        }
+    });
     let spared = |block: &Block| {
         let (order, seated) =
             (net.net.order(block.reference()), net.called(block.reference(), Seated));
         let last = order.iter().position(|id| Some(id) == seated.last()).unwrap();
-        let spared = order[..last].iter().filter(|id| !seated.contains(id)).count();
-        // A backer keeps its seat even if the margin does without it.
-        assert!([0, 2, 4, 6].contains(&(seated.len() - 15 - spared)));
+        let spared = order[3..last].iter().filter(|id| !seated.contains(id)).count();
+        assert_eq!(3 + seated.len(), 15 + spared);
         spared
     };
     let spared: Vec<_> = blocks.iter().map(spared).collect();
@@ -305,4 +310,17 @@ fn a_lying_leaders_backlog_is_planned_only_as_far_as_the_lanes_soon_get() {
         };
         assert_eq!(blocks.iter().all(is_planned), is_all_planned);
     }
+}
+
+#[test]
+fn on_slow_heights_a_block_goes_to_everyone_while_it_has_heights_left() {
+    let mut net = net();
+    (0..8).for_each(|_| drop(net.act(|net| net.after(5 * SECOND, &[]))));
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    let asked = [0, 1, 2].map(|nth| {
+        net.act(|net| net.after(5 * SECOND, &[read(order[nth], block, valid(400))]));
+        (0..90).filter(|&id| net.planner.was_asked(net.net.open(block), id)).count()
+    });
+    assert!(asked[0] < 30 && asked[2] == 90, "{asked:?}");
 }
