@@ -37,3 +37,4 @@ Those who lose it must restart, and then give the advice themselves. So only a b
 | Certificates to all | 0.6 MB a view: 14 Mbit/s | Send finalizations through relays | 7 Mbit/s, but every verdict comes a hop later, and relays must check what they now put off. Not built; it is the next step for 2,000 validators |
 
 The options in the last four rows are arithmetic, for 1,023 validators and a view every 350 ms. The leader then needs 20 Mbit/s out and 15 in.
+That is a mean. In the four simulated `large-*` scenarios that were tried, on one seed, the leader's busiest second took 26 to 33 Mbit/s, which misses the goal of 25. Relays took 16 to 20.
