@@ -59,3 +59,8 @@ I had overlooked that old files can be moved into place under a running child. A
 
 A second run of each gave 6.9 and 5.6 s. With 60 nodes on 0.4.0, of which just the 50 needed were ready, the longest wait was 5.6 s, and there was one handover.
 The node that was down joined 13 s after its start. 0.4.0 refused to start on a node's files afterwards. It was not run on 900 processes, where 750 open motions make each node's list about 300 kB.
+
+## Found in review
+
+A tester (a model that wrote none of the code) put three of four nodes back to snapshots from before the switch. Their children could not read the fourth, formed a quorum, and replaced verdicts within 6 s.
+I had asked peers only after a standstill, to save 3 s at each start. They are now asked first. The same tester found that a node which lost its folder after the switch started a child that refused the record, so the handovers beside the record count too.

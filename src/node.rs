@@ -77,9 +77,9 @@ pub fn run<E: Executor>(
     };
     let mut withdrawal = None;
     if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
-        let (.., listen) = prepare(false)?;
+        let (record, _, listen) = prepare(false)?;
         let upgrade = Upgrade::new(&config, &committee, listen);
-        let Some(shown) = process.unless_stopped(upgrade.await_switch())? else {
+        let Some(shown) = process.unless_stopped(upgrade.await_switch(&record))? else {
             return Ok(ExitCode::SUCCESS);
         };
         process.taken_over_at = shown?;

@@ -9,11 +9,18 @@ use anyhow::Context;
 use lattice_api::{client::Client, wire::HandoverPage};
 use lattice_link::UdpSocket;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderView, Known, MemoryDisk, MemorySigningDisk};
+use lattice_store::{
+    DataFile, Disk, FolderView, KeptHandovers, Known, MemoryDisk, MemorySigningDisk,
+};
 use previous::Previous;
 use readiness::{Step, names_this_release};
 use serde::Deserialize;
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 const LOOKS_APART: Duration = Duration::from_millis(250);
@@ -85,22 +92,28 @@ impl<'a> Upgrade<'a> {
 
     /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
     /// Gives the last height that it showed, if it was running and ready then.
-    pub async fn await_switch(&self) -> anyhow::Result<Option<u64>> {
+    pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
         // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
         let mut patience = STRANDED_AFTER;
-        loop {
-            let (committee, has_switched) =
+        let shown = loop {
+            let (committee, is_in_folder) =
                 read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
-            let shown =
-                if has_switched { None } else { self.run_previous(committee, patience).await? };
-            if has_switched || shown.is_some() || self.ask_peers().await? {
-                tracing::info!(
-                    "the network has switched to this release, so --previous is no longer needed"
-                );
-                return Ok(shown);
+            let is_kept =
+                || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
+            // Peers are asked before the child starts. If the files have gone back to a snapshot, it
+            // could not read a witness that has switched.
+            if is_in_folder || is_kept() || self.ask_peers().await? {
+                break None;
+            }
+            if let Some(shown) = self.run_previous(committee, patience).await? {
+                break Some(shown);
             }
             patience *= 4;
-        }
+        };
+        tracing::info!(
+            "the network has switched to this release, so --previous is no longer needed"
+        );
+        Ok(shown)
     }
 
     /// Returns the node's height at the switch, or `None` if the node has been stranded for `patience`.
@@ -170,7 +183,7 @@ impl<'a> Upgrade<'a> {
 
     /// Whether nodes of this release prove the switch. It asks as a newcomer does, and keeps nothing.
     async fn ask_peers(&self) -> anyhow::Result<bool> {
-        tracing::warn!("this node may have missed the switch: asking its peers");
+        tracing::info!("asking peers whether the network has switched");
         let (folder, scratch) = (FolderView::open(&self.config.data)?, Arc::new(MemoryDisk::new()));
         let mut handovers = vec![0; folder.len(DataFile::Handovers)? as usize];
         if !handovers.is_empty() {
