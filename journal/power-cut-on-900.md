@@ -58,3 +58,12 @@ Rule H2 should have let them end with the rest. It needs the word of 301 peers, 
 
 In two runs the first finalization also came several seconds after a quorum's holds had ended. Each node sends its mark to all as its hold ends, and again 2 s later, which is 1.6 million datagrams.
 We take that for the cause, though we did not prove it. A node now tells six peers a tick.
+
+| Seed, on `7839838b` | First verdict | Longest wait | P5 | Bad blocks punished | The machine waited for its host |
+|---|---|---|---|---|---|
+| 9101 | 43.0 | 50.3 | Held | 8 of 8 | 93 s |
+| 9102 | 46.3 | 49.6 | Held | 7 of 8 | 7 s |
+| 9103 | 41.3 | 45.4 | Held | 7 of 8 | 2 s |
+
+All promises held. In both tables the first verdict is when the first node was ready. We did not run the two changes apart, this commit also has a new planner, and these are the seeds whose logs led to the changes.
+The floor on this machine is about 39 s: 6 s to start a quorum, and a witness's 33 s.
