@@ -5,6 +5,7 @@ mod pacing;
 mod repair;
 mod replay;
 mod roll_call;
+mod trains;
 
 use super::{frame::Path, kept::KEPT_BYTES, *};
 use crate::{
