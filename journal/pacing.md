@@ -70,5 +70,5 @@ The link grew by about 450 lines. The gauge and the spreading of bursts went, bu
 serving of history, the courier and the flows. The fetching of history and the courier's bursts are still two transfers.
 
 - A node on a line under 95 Mbit/s loses bursts until it has sounded, which takes 1 to 3 s. It forgets the rate at a restart.
-- At 30% loss the rate is only right to a fifth.
+- At 30% loss the rate is only right to about a quarter.
 - If most peers have thin downlinks, a node takes its own uplink for thin.
