@@ -83,5 +83,5 @@ Many were measured on `large-*` cut to a minute or to 307 validators, and on few
 - **Calm undisputed blocks.** A third of them take about 2 s, and the log adds over a second. On ideal links, 5.2 s took 50 runs a block. So 5 s and 45 runs did not go together.
 - **`storm-40`.** A fast machine can run each dispute only once, so the lanes give 613 reports for each where 604 are needed. At 98.5% load a p99 of 15 s takes shallower runs, and so a smaller `slash_factor`.
 - **`third-down`.** Its slowest disputes have their quorum after 12 s, and then wait 28 s for validators who have just died (D3). A shorter silence would free backers whenever a validator that decides the slash restarts, so 15 s was not tried.
-- **100 overlong blocks a minute among 90 validators.** Their classes alone take 77 of 100 lanes. About 48 of 600 are punished, against 30 before and 116 in 0.4.0, which needed no class. One of 24 runs was late, by a second.
+- **100 overlong blocks a minute among 90 validators.** Their classes alone take 77 of 100 lanes. About 48 of 600 are punished, against 30 before and 116 in 0.4.0, which needed no class. The longest wait in 24 runs was 61 s.
 - **A third that claims lanes which it lacks** still delays the first disputes of a storm.
