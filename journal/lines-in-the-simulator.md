@@ -62,6 +62,7 @@ Bold cells miss by over a quarter of the real figure. Every height in the table 
 - **`narrow`'s tail** probably comes from the terms before each leader has measured its line. The model takes it as measured.
 - **Traffic.** On clean 100 Mbit/s lines the leader's peak is within 11% in `sites`, `storm` and `busy` (22.3 / 19.9 Mbit/s). Elsewhere real peaks are up to six times the model's, which has no soundings and no catching up.
 - **CPU.** The model gives 31 ms/s for `busy`'s 34, but only 40 to 85% of the real figure in lighter runs. It counts no ticks and no API.
+- **At 1,023 validators it missed eightfold** ([the run](the-target-on-machines.md)). All the rows above use the `chain` workload.
 - One start of `crash` printed no summary. The script then discarded the error, and the next start worked.
 
 ## Wrong guesses

@@ -9,3 +9,58 @@ One 32-core host cannot tell, since it was 99% busy at this size.
 
 One run each of `large-calm`, `large-storm`, `large-peak` and `large-site-cut`, with seed 9001, on which nothing was tuned.
 By arithmetic, the nodes need about 55 cores, and their lanes about 35 at a CPU share of 0.005. So 48 four-core machines should leave room for bursts.
+
+## Result: a miss
+
+`large-calm` broke P5, so we gave up the other three scenarios and ran two probes of 50 s instead. The hosts were 83% busy, with a load of 21 on four cores. Our processes accounted for 2.3 of those cores.
+Waits are p50 / p99 in seconds, from one run each. The goal for the p99s was 6 and 12.
+
+| Run | Height | Undisputed | Disputed | Executions a block | Estimates ÷ truth | Promises |
+|---|---|---|---|---|---|---|
+| Simulated | 0.44 | 4.0 / 5.7 | 8.7 / 10.2 | | 1.00 | |
+| **Real** | 1.21 | 17 / 49 | 41 / 81 | 61 | 1.05 | **P5 broken** by 5 of 10,230 blocks; 2 of 13 bad blocks unpunished |
+| Unlimited uplinks | 0.84 | 15 / 22 | 26 / 38 | 69 | 1.07 | Held |
+| CPU share 0.001 | 0.62 | 13 / 68 | 68 / 80 | 123 | 1.51 | **P5 and P7 broken:** 205 good blocks rejected |
+
+In the full run, a node used 6.2% of a core, where the goal is 5%. The busiest second of any node was 55 Mbit/s, where the goal is 25. Uplinks dropped 3.6 million datagrams.
+
+## The rejected good blocks
+
+Only the share differs between the second row and the last, and the estimates' error grew tenfold with it. A fixed cost of 0.2 to 0.4 ms in each timed run would explain both figures, since a lane divides its CPU time by the share.
+A good block of 2 s then reads 3 s, which is over `back_limit`. A real node runs at a share of 1, where that cost is nothing. So `lattice run` now refuses a share below 0.005.
+
+That is an inference. On one quiet host with 20 validators, the error only grew from 1.02 to between 1.05 and 1.12, and no block was rejected.
+
+## Where the time went
+
+**Test machines on the `memory` workload are slower than the scenario says.** An execution held its lane for 2.45 s, against 1.5 s in the simulator, so 7.4 of ten lanes were busy instead of 3.6.
+Probes were slower too, which kept the estimates true and raised `reference-adrift` before the start. It shows on one quiet host as well, with 20 validators of ten lanes at a share of 0.005:
+
+| Workload, cores | Lane time of an execution | Undisputed p50 / p99 |
+|---|---|---|
+| Simulated | 1.05 | 2.6 / 4.7 |
+| `chain`, 4 | 1.03 | 2.6 / 4.7 |
+| `chain`, 1 | 0.99 | 2.9 / 5.2 |
+| `memory`, 4 | 1.57 | 3.9 / 6.6 |
+| `memory`, 1, which is 95% busy | 1.36 | 7.7 / 12.2 |
+
+The likely cause is that the supervisor sizes blocks by a long, warm walk on an idle host, while lanes run for a millisecond at a time on cold caches. None of the earlier comparisons used that workload.
+
+**Lanes that wait for a core lose that time,** as the last row shows. They are niced, and sleep after each slice without making up for a late wake-up.
+
+**Heights were two to three times as long as simulated.** We did not trace that. They shortened both with less work for the lanes and without the uplinks' limit, though in shorter runs.
+
+The simulator comes close to the run on unlimited uplinks once it is given these causes. This is a fit after the fact, over 50 s:
+
+| Given | Undisputed | Disputed |
+|---|---|---|
+| Heights of 0.84 s | 6.3 / 8.2 | 13 / 15 |
+| Machines 1.63 times as slow, as measured | 6.5 / 9.9 | 11 / 20 |
+| Both | 9.4 / 13 | 20 / 27 |
+| Both, with 2.0 for 1.63 as a guess at the waits for a core | 13 / 21 | 24 / 37 |
+| *The real run* | 15 / 22 | 26 / 38 |
+
+## What is open
+
+The question is not answered: the target has not been shown on real machines. Our estimate of the cores was too low.
+The next run should use `workload = "chain"`, or size `memory` blocks as lanes run them, on about twice the cores. If heights stay long then, the fault is the nodes'.
