@@ -361,7 +361,7 @@ mod tests {
     fn books_go_on_in_a_continued_history_only_if_it_keeps_all_their_verdicts() {
         let vectors = vectors();
         let finality = read::<ProvedVerdict>(&vectors["verdict"]).proof.finality;
-        let anchor = Anchor::at(finality, [1; 32]);
+        let (header, anchor) = (finality.header, Anchor::at(finality, [1; 32]));
         let first: Genesis = read(&vectors["genesis"]);
         let continued = Genesis { anchors: vec![anchor], ..first.clone() };
         let reopened = |next, genesis: &Genesis| {
