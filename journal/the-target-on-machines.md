@@ -27,7 +27,7 @@ In the full run, a node used 6.2% of a core, where the goal is 5%. The busiest s
 ## The rejected good blocks
 
 Only the share differs between the second row and the last, and the estimates' error grew tenfold with it. A fixed cost of 0.2 to 0.4 ms in each timed run would explain both figures, since a lane divides its CPU time by the share.
-A good block of 2 s then reads 3 s, which is over `back_limit`. A real node runs at a share of 1, where that cost is nothing. So `lattice run` now refuses a share below 0.005.
+A good block of 2 s then reads 3 s, which is over `back_limit`. A real node runs at a share of 1, where that cost is nothing. We had `lattice run` refuse shares below 0.005, and took that back because 0.4.0 accepts them. It never picks one by itself.
 
 That is an inference. On one quiet host with 20 validators, the error only grew from 1.02 to between 1.05 and 1.12, and no block was rejected.
 

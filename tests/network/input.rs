@@ -8,7 +8,7 @@ fn bad_input_exits_2_with_its_cause() {
     for (arguments, cause) in [
         ("run typo.toml", "line 2: unknown field `duraton`"),
         ("run stormy", "a scenario is a file or one of small, steady"),
-        ("run --cpu-share 2", "from 0.005 to 1"),
+        ("run --cpu-share 2", "from 0.001 to 1"),
         ("run --duration 10", "not a time like"),
         ("run chaos --validators 4", "too few validators"),
         ("run --hosts 127.0.0.2,127.0.0.3 --out x", "--host"),

@@ -56,8 +56,8 @@ pub struct Args {
     /// Keep the validators' data afterwards
     #[arg(long)]
     keep_data: bool,
-    /// The part of a core that each lane burns, from 0.005 to 1 [default: what fits the machine]
-    #[arg(long, value_name = "SHARE", value_parser = capacity::parse_share)]
+    /// The part of a core that each lane burns, such as 0.01 [default: what fits the machine]
+    #[arg(long, value_name = "SHARE")]
     cpu_share: Option<CpuShare>,
     /// Every machine of the run, as NAME or NAME:PORT; the first is also the client and auditor
     #[arg(long, value_delimiter = ',', requires_all = ["host", "out"])]

@@ -11,17 +11,6 @@ const VALIDATOR_MIB: u64 = 24;
 /// is too little CPU to time well.
 const SHARES: [f64; 7] = [0.5, 0.2, 0.1, 0.05, 0.02, 0.01, 0.005];
 
-/// Reads `--cpu-share`. Timing a run has a fixed cost, which a lane multiplies as it does the run.
-pub fn parse_share(text: &str) -> Result<CpuShare> {
-    let least = SHARES[SHARES.len() - 1];
-    match text.parse::<CpuShare>() {
-        Ok(share) if share.get() >= least => Ok(share),
-        _ => bail!(
-            "a CPU share is a number from {least} to 1; with less, good blocks would seem too slow"
-        ),
-    }
-}
-
 pub struct Machine {
     cores: usize,
     memory_mib: u64,
@@ -83,12 +72,6 @@ mod tests {
         assert_eq!(share(900, 32, 64_000), Ok(0.01));
         assert_eq!(share(40, 2, 4000), Ok(0.01));
         assert_eq!(share(1, 1, 4000), Ok(1.0));
-    }
-
-    #[test]
-    fn a_share_too_small_to_time_blocks_by_is_refused() {
-        assert_eq!(parse_share("0.005").unwrap().get(), 0.005);
-        assert!(parse_share("0.001").unwrap_err().to_string().contains("from 0.005 to 1"));
     }
 
     #[test]
