@@ -21,6 +21,15 @@ const name = ({ shard, slot }) => `${shard}/${slot}`;
 /** @param {Open} block */
 const explain = (block) => execFileSync(LATTICE, ["explain", name(block), "--node", node], { encoding: "utf8" });
 
+/** The oldest block that still needs votes. One that has been voted bad waits only for an objection. */
+async function oldestUndecided() {
+  const undisputed = (await openBlocks()).filter((block) => block.phase !== "disputed");
+  for (const block of undisputed.sort((a, b) => a.logged_us - b.logged_us)) {
+    if ((await getJson(`${node}/v1/blocks/${name(block)}`)).class === null) return block;
+  }
+  return undefined;
+}
+
 await eventually(async () => (await getJson(`${node}/v1/status`)).verdict_count > 0 || undefined);
 for (const { pid } of dead) process.kill(pid, "SIGKILL");
 const disputed = await eventually(async () =>
@@ -41,11 +50,10 @@ test("a dispute with exactly a quorum says why it is still open, for whom, and u
 
 test("an undisputed block says what it waits for, and open blocks are listed oldest first", async (t) => {
   await eventually(async () => {
-    const isOpen = async () => (await openBlocks()).some((block) => block.phase !== "disputed");
-    if (!(await isOpen())) return undefined;
+    if (!(await oldestUndecided())) return undefined;
     process.kill(restarted.pid, "SIGSTOP");
     await setTimeout(1500);
-    if (await isOpen()) return true;
+    if (await oldestUndecided()) return true;
     process.kill(restarted.pid, "SIGCONT");
     return undefined;
   });
@@ -59,7 +67,7 @@ test("an undisputed block says what it waits for, and open blocks are listed old
   assert.deepEqual(await page.locator("#waiting tbody a").allInnerTexts(), blocks.map(name));
   await assertFitsAPhone(page);
 
-  const waiting = blocks.find((block) => block.phase !== "disputed");
+  const waiting = await oldestUndecided();
   assert.ok(waiting);
   await page.goto(`${node}/blocks/${name(waiting)}`);
   const text = await page.locator("main").innerText();
