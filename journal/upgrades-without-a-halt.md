@@ -64,3 +64,6 @@ The node that was down joined 13 s after its start. 0.4.0 refused to start on a 
 
 A tester (a model that wrote none of the code) put three of four nodes back to snapshots from before the switch. Their children could not read the fourth, formed a quorum, and replaced verdicts within 6 s.
 I had asked peers only after a standstill, to save 3 s at each start. They are now asked first. The same tester found that a node which lost its folder after the switch started a child that refused the record, so the handovers beside the record count too.
+At first they were asked for only 3 s, which a witness that started 12 s late missed. It is now 33 s, as in a hold. No answer can end that early but the switch's handover, since nodes of the old release cannot be read.
+So each start before the switch costs a node 33 s. Nodes that are asking pass the handover on, so one witness should reach 900 in seconds, which was not run. A release whose predecessor has a hold should ask from another port during that hold instead, or a power cut would cost both waits.
+With the 33 s, the drill's longest waits were 12.1 s from 0.4.0 and 3.7 s from this build, and the witness that started 12 s late stopped the other three.

@@ -22,6 +22,7 @@ use std::{
     time::Duration,
 };
 use tokio::time::{Instant, sleep, timeout};
+use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
 const LOOKS_APART: Duration = Duration::from_millis(250);
 /// The list of motions can be a large answer.
@@ -30,8 +31,10 @@ const STEPS_APART: Duration = Duration::from_secs(3);
 const LINGER: Duration = Duration::from_secs(1);
 /// A node that stands still for this long, among peers that it cannot read, may have missed the switch.
 const STRANDED_AFTER: Duration = Duration::from_secs(10);
+/// As long as a witness has in a cold start (`docs/recovery.md`). The files may be a snapshot's.
+const FIRST_ASKED_FOR: Duration = Duration::from_secs(33);
 /// The previous release is stopped meanwhile, since the question needs its socket.
-const PEERS_ASKED_FOR: Duration = Duration::from_secs(3);
+const ASKED_AGAIN_FOR: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[group(id = "upgrade")]
@@ -94,7 +97,7 @@ impl<'a> Upgrade<'a> {
     /// Gives the last height that it showed, if it was running and ready then.
     pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
         // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
-        let mut patience = STRANDED_AFTER;
+        let (mut patience, mut asked_for) = (STRANDED_AFTER, FIRST_ASKED_FOR);
         let shown = loop {
             let (committee, is_in_folder) =
                 read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
@@ -102,13 +105,13 @@ impl<'a> Upgrade<'a> {
                 || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
             // Peers are asked before the child starts. If the files have gone back to a snapshot, it
             // could not read a witness that has switched.
-            if is_in_folder || is_kept() || self.ask_peers().await? {
+            if is_in_folder || is_kept() || self.ask_peers(asked_for).await? {
                 break None;
             }
             if let Some(shown) = self.run_previous(committee, patience).await? {
                 break Some(shown);
             }
-            patience *= 4;
+            (patience, asked_for) = (patience * 4, ASKED_AGAIN_FOR);
         };
         tracing::info!(
             "the network has switched to this release, so --previous is no longer needed"
@@ -182,8 +185,8 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Whether nodes of this release prove the switch. It asks as a newcomer does, and keeps nothing.
-    async fn ask_peers(&self) -> anyhow::Result<bool> {
-        tracing::info!("asking peers whether the network has switched");
+    async fn ask_peers(&self, patience: Duration) -> anyhow::Result<bool> {
+        tracing::info!("asking peers for {patience:?} whether the network has switched");
         let (folder, scratch) = (FolderView::open(&self.config.data)?, Arc::new(MemoryDisk::new()));
         let mut handovers = vec![0; folder.len(DataFile::Handovers)? as usize];
         if !handovers.is_empty() {
@@ -194,8 +197,26 @@ impl<'a> Upgrade<'a> {
         let (stranger, record) = (Secret::generate(), Arc::<MemorySigningDisk>::default());
         let asking =
             lattice_node::find_seat(self.genesis, &stranger, scratch.clone(), record, &mut socket);
-        timeout(PEERS_ASKED_FOR, asking).await.ok().transpose()?;
-        Ok(read(self.genesis, scratch).1)
+        // Its advice is for a newcomer.
+        let asking = asking.with_subscriber(NoSubscriber::new());
+        let proof = async {
+            let mut read_bytes = handovers.len() as u64;
+            loop {
+                sleep(LOOKS_APART).await;
+                let bytes = scratch.len(DataFile::Handovers)?;
+                let has_grown = std::mem::replace(&mut read_bytes, bytes) != bytes;
+                if has_grown && read(self.genesis, scratch.clone()).1 {
+                    return Ok(true);
+                }
+            }
+        };
+        tokio::select! {
+            proved = proof => proved,
+            asked = timeout(patience, asking) => {
+                asked.ok().transpose()?;
+                Ok(read(self.genesis, scratch.clone()).1)
+            }
+        }
     }
 
     /// For the node of this release. The seat's signal would otherwise stay open for a month.
