@@ -45,3 +45,8 @@ The same tester continued a network from a folder whose `verdicts` file was cut.
 A reviewer (a model that wrote none of the code) then followed the new runbook. A laggard also waits for intact nodes, so the command took its folder, and even sent the operator there.
 It also took a witness that had lost its folder. Strays know which batch they had forgotten, and could name it in their status, but not once they are wiped. We did not build that.
 The command now asks for `--accept-loss` whenever a second node may be the witness, or the folder has a certificate without its batch. The operator must then know which node was up.
+
+## What the new draw found
+
+Disasters from seed 20050000 on now also draw a cold start just before the disks go back. Seed 20051075, one of about 400, halted after `genesis --continue`. The strays had notarized a rival in the very view of the anchor,
+and a node kept the first batch that it had seen in a view, even against a finalization. The finalization now wins.

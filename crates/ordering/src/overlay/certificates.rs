@@ -119,6 +119,12 @@ impl Certificates {
         }
         if ballot.kind == VoteKind::Finalize && ballot.view > before.finalized {
             self.finalization = Some(quorum.clone());
+            // A quorum whose disks had gone back may have notarized a rival in this very view.
+            if ballot.view == before.notarized
+                && self.notarization.as_ref().is_some_and(|it| it.ballot.header != ballot.header)
+            {
+                self.notarization = Some(quorum.clone());
+            }
             self.evidence = self.evidence.split_off(&ballot.opens());
         }
     }

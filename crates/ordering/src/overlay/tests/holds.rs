@@ -337,3 +337,12 @@ fn a_quorum_of_laggards_and_witnesses_keeps_a_batch_that_it_knows_to_be_final() 
 fn known_issue_a_quorum_of_laggards_and_witnesses_that_have_only_locks_keeps_the_batch() {
     assert_nothing_is_replaced(Story { evidence: Evidence::Lock, ..OF_SIX }, |_| {});
 }
+
+#[test]
+fn a_finalization_takes_the_place_of_a_rival_that_was_notarized_in_its_view() {
+    let mut network = super::network::Network::starting(<_>::default());
+    let batch = |height| Ballot::notarize(&Header { view: 5, height, ..<_>::default() }, 0);
+    network.certify(batch(1));
+    let finalization = network.certify(finalize(batch(2)));
+    assert_eq!(network.overlay.notarization(), Some(&finalization));
+}
