@@ -208,6 +208,7 @@ impl<'a> World<'a> {
             let has_recovered = self.await_recovery(is_held)?;
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
+        self.await_first_handover()?;
         self.count_losses()?;
         let (verdicts, handovers) =
             (&self.history.verdicts, self.history.eras.succession.handovers());

@@ -60,6 +60,21 @@ impl World<'_> {
         Ok(())
     }
 
+    /// A hold can put a change off until all blocks have their verdicts, and the run must still try it.
+    pub(super) fn await_first_handover(&mut self) -> Result<()> {
+        let until = self.now + crate::checks::PROMISED;
+        while self.now < until && self.history.eras.succession.handovers().is_empty() {
+            let mut nodes = self.healed.iter().filter_map(|&index| self.machines[index].serving());
+            if !nodes.any(|it| {
+                it.handle.is_ready() && !it.handle.settled().ledger.scheduled().is_empty()
+            }) {
+                break;
+            }
+            self.step()?;
+        }
+        Ok(())
+    }
+
     /// Where two operators share a machine, the old one stays until the news is sure to outlast it.
     fn is_relieved(&self, machine: &Machine) -> bool {
         if self.plan.has_sites {
