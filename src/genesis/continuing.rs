@@ -87,7 +87,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
     ensure!(folder.is_a_node_s(), "no node has run in {name}");
     ensure!(
-        folder.ownership(genesis.id())?.validator != Some(NO_SEAT),
+        folder.ownership(&genesis)?.validator != Some(NO_SEAT),
         "{name} is a follower's folder, which has no ledger to go on from"
     );
     let nodes = holdings(&args.ask, &genesis)?;

@@ -7,7 +7,7 @@ use crate::{
     page::{MAGIC, PAGE},
     sealed::begins_sealed,
 };
-use lattice_protocol::{Digest, ValidatorId};
+use lattice_protocol::{Committee, Digest, ValidatorId};
 use std::{
     fs::File,
     io,
@@ -63,7 +63,8 @@ impl FolderView {
     }
 
     /// Refuses a folder that its label, its journal or its last certificate gives to another network.
-    pub fn ownership(self: &Arc<Self>, network: &Digest) -> Result<Ownership, StoreError> {
+    pub fn ownership(self: &Arc<Self>, genesis: &Committee) -> Result<Ownership, StoreError> {
+        let network = genesis.id();
         let journal = Journaled::read(&**self, network)?;
         let validator = journal.as_ref().map(|it| it.validator);
         let validator = validator.or(self.label().map(|label| label.validator));
@@ -72,7 +73,7 @@ impl FolderView {
         if let Some(found) = named.filter(|found| found != network) {
             return Err(StoreError::OtherNetwork { found, expected: *network });
         }
-        let is_unclaimed = validator.is_none() && self.needs_an_owner(network);
+        let is_unclaimed = validator.is_none() && self.needs_an_owner(genesis.histories());
         Ok(Ownership { journal, validator, is_unclaimed })
     }
 
@@ -82,13 +83,14 @@ impl FolderView {
     }
 
     /// This network's handovers are the same for all, and a newcomer has them before it has a seat.
-    fn needs_an_owner(&self, network: &Digest) -> bool {
+    fn needs_an_owner(&self, histories: &[Digest]) -> bool {
         use DataFile::{Index, JournalEven, JournalOdd, Note, Tree, Verdicts};
         let exceeds = |file, bytes| !self.len(file).is_ok_and(|len| len <= bytes);
         // A journal's first write is one blank page.
         [JournalEven, JournalOdd].into_iter().any(|file| exceeds(file, PAGE as u64))
             || [Verdicts, Tree, Index, Note].into_iter().any(|file| exceeds(file, 0))
-            || (begins_with_handover(self) && !begins_with_handover_of(self, network))
+            || (begins_with_handover(self)
+                && !histories.iter().any(|it| begins_with_handover_of(self, it)))
     }
 
     /// An empty node may be given another's handovers.

@@ -268,6 +268,24 @@ fn handovers_past_an_anchor_are_not_followed_and_stay_until_others_take_their_pl
     assert_eq!(known.committee.addresses(3).last(), Some("d:1"));
 }
 
+#[test]
+fn a_newcomers_folder_needs_no_owner_if_its_first_handover_came_after_an_anchor() {
+    let first = WHOLE.handovers()[0].clone();
+    let (header, certificate) = (Header { view: 0, ..first.header }, first.certificate.clone());
+    let anchor =
+        Anchor::at(lattice_protocol::Finality { header, parent_view: 0, certificate }, [0; 32]);
+    let continued = Genesis { anchors: vec![anchor], ..WHOLE.first().genesis().clone() };
+    let (continued, folder) =
+        (Arc::new(Committee::new(continued).unwrap()), tempfile::tempdir().unwrap());
+    let disk = Arc::new(lattice_store::FolderDisk::open(folder.path()).unwrap());
+    let mut stored = StoredSuccession::open(continued.clone(), disk).unwrap();
+    stored.push_checked(first).unwrap();
+    stored.save().unwrap();
+    let view = Arc::new(lattice_store::FolderView::open(folder.path()).unwrap());
+    assert!(!view.ownership(&continued).unwrap().is_unclaimed);
+    assert!(view.ownership(WHOLE.first()).unwrap().is_unclaimed);
+}
+
 fn open_both(disk: &Arc<MemoryDisk>, record: &MemorySigningDisk) -> StoredSuccession {
     StoredSuccession::open_with_copy(WHOLE.first().clone(), disk.clone(), record).unwrap()
 }
