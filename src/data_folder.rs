@@ -12,7 +12,7 @@ pub fn inspect(
     genesis: &Committee,
 ) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
     let folder = Arc::new(FolderView::open(&config.data)?);
-    let ownership = folder.ownership(genesis.id())?;
+    let ownership = folder.ownership(genesis)?;
     ensure!(
         ownership.validator != Some(NO_SEAT),
         "{} belongs to a follower, and a validator needs a folder of its own",
