@@ -78,7 +78,7 @@ impl Args {
             Owner { network: *genesis.id(), validator: NO_SEAT },
         );
         ensure!(
-            !view.ownership(&genesis)?.is_unclaimed || self.adopt,
+            !view.ownership(genesis)?.is_unclaimed || self.adopt,
             "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \
              it is a follower's, in this network, confirm that once with --adopt",
             self.data.display()
