@@ -84,6 +84,7 @@ Many were measured on `large-*` cut to a minute or to 307 validators, and on few
 - **`storm-40`.** A fast machine can run each dispute only once, so the lanes give 613 reports for each where 604 are needed. At 98.5% load a p99 of 15 s takes shallower runs, and so a smaller `slash_factor`.
 - **`third-down`.** Its slowest disputes have their quorum after 12 s, and then wait 28 s for validators who have just died (D3). A shorter silence would free backers whenever a validator that decides the slash restarts, so 15 s was not tried.
   Ending that wait when the block is 29 s old, and not 40, took two seeds from over 31 s to under 30. It punished as many blocks in seven scenarios.
+  We took that back. On 16 new seeds the longest wait was 32.6 s either way, and a reviewer objected that it spends a sanction on speed. On those seeds 0.4.0 has the same median, 24 s, and at most 31.4 s.
 - **100 overlong blocks a minute among 90 validators.** Their classes alone take 77 of 100 lanes. About 48 of 600 are punished, against 30 before and 116 in 0.4.0, which needed no class. The longest wait in 24 runs was 61 s.
 - **A third that claims lanes which it lacks** still delays the first disputes of a storm.
 - **On machines, `large-calm` missed the minute** ([the run](the-target-on-machines.md)). A run there took 2.4 s where 1.5 s was planned, and the median validator had 7.5 of its ten lanes busy. So blocks waited for lanes: about 12 s, after 3 s at the door.

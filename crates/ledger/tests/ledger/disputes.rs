@@ -362,7 +362,7 @@ fn a_lane_that_is_busy_or_restarting_for_20_s_still_gets_lying_backers_slashed()
 
 #[test]
 fn a_first_slash_is_awaited_until_the_missing_are_unheard_for_28_s_or_the_block_is_40_s_old() {
-    for (opened_s, stay_alive, closed_s) in [(0, false, 28), (20, true, 32), (35, true, 47)] {
+    for (opened_s, stay_alive, closed_s) in [(0, false, 28), (20, true, 40), (35, true, 47)] {
         let mut net = Net::new(30, 3, 5);
         let (block, _) = net.backed();
         net.wait(opened_s);
