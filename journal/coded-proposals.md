@@ -103,6 +103,8 @@ With 900 processes on a quiet 32-core EPYC, `4c28d242` alternated with a copy th
 
 So at 6.7 blocks a second pacing alone is enough, and pieces cost nothing that shows. Trees were not run on real processes. The library's tables take 8 MiB in a process that has used them.
 
+Three longer runs on `42d62c4b`, with new seeds and six disputes each, had the leader's peak at 29, 36 and 45 Mbit/s on unlimited lines, which misses the goal. There `wan-900` had an undisputed p99 of 3.4 s, and 3.2 s without its uplink limit.
+
 ## Wrong guesses
 
 - I expected coding to shrug off loss. It does so only if a piece usually arrives whole. One of 20 datagrams never does at 30%, and waits for the link's repairs at each of three hops: 3 s, hardly better than before.
