@@ -65,6 +65,15 @@ Bold cells miss by over a quarter of the real figure. Every height in the table 
 - **At 1,023 validators it missed eightfold** ([the run](the-target-on-machines.md)). All the rows above use the `chain` workload.
 - One start of `crash` printed no summary. The script then discarded the error, and the next start worked.
 
+Three scenarios then ran once on a 32-core host that did nothing else. So most of the misses in `busy` and `unequal` were the first host's.
+`wan-900` takes nearly twice as long as foretold. Its 900 nodes used 20 of the cores, and all check a batch at once, but we did not show that this is the cause.
+
+| Scenario | Height | Undisputed p50 | p99 | Disputed p50 | p99 | Leader's peak, Mbit/s |
+|---|---|---|---|---|---|---|
+| `busy` | 0.41 / 0.40 | 1.70 / 1.38 | **2.65 / 1.96** | 2.28 / 2.20 | 3.09 / 2.60 | **35 / 20** |
+| `unequal` | 0.49 / 0.47 | 2.28 / 2.06 | 3.40 / 3.06 | 3.03 / 2.87 | 3.82 / 3.21 | **11 / 5** |
+| `wan-900` | **0.62 / 0.37** | **1.99 / 1.03** | **3.40 / 1.53** | **3.69 / 2.02** | **4.19 / 2.16** | 27 / 21 |
+
 ## Wrong guesses
 
 - **One "free from" time for each uplink.** Messages are worked out piece by piece, not in the order of time. A piece that a repair had delayed therefore held up everything else at its relay, and `lossy` halted in the simulator alone, with heights of 11 s for a real 0.64 s.
