@@ -10,7 +10,8 @@ The same model then read the [canvass](canvass.md), and had earlier [tried the n
 |---|---|---|
 | The fault simulator's clients | "Shard retired" excused any block on any seed, so a ledger that refused a live shard would have passed | Mended. Only the shard that the plan retires is excused, though at any time of the run |
 | Planner, `two_stand_in_for_a_seat…` | The number of stand-ins could be 0, 2, 4 or 6 too high | Mended. It is exact again |
-| Link, two cases of the deleted `thin.rs` | Liars who admit a burst's front and deny its tail, and a line that is down during the burst. The new liars deny the whole train, which the code filters out | Open |
+| Link, two cases of the deleted `thin.rs` | Liars who admit a burst's front and deny its tail, and a line that is down during the burst. The new liars deny the whole train, which the code filters out | Mended. `trains.rs` has both |
+| The ledger's wait for a first slash | Its end moved from 40 s to 32 s in the test, so some lying backers would have kept their stakes for a slightly shorter wait | The rule and the test were put back |
 | Lying relays (a new test) | Its thin lines were swapped for loss after a failure that no one traced. No promise had broken, but no liar was shunned | Mended. Both set-ups run |
 | The longest burst of pieces (a new test) | The bound rose from 1.25 to 1.56 MB at every size | Mended. It is higher only among four, who get whole proposals |
 
@@ -50,6 +51,9 @@ The same model then read the [canvass](canvass.md), and had earlier [tried the n
 - Two tests of joining expect `Listening` for `Doubtful`. Neither standing backs anyone.
 - The browser's tests read amounts for percentages. Golden digests, vectors and the messages' digest were renewed for an unreleased protocol.
 - The drills' relay drops datagrams from a node's fresh ports, which would otherwise pass its cuts. Tests of two links use no pacing.
+- A fault run plays on for up to a minute while its first change is still scheduled, since a hold can now put that off. All checks go on meanwhile.
+- The slow page's test picks a block that still needs votes. Its assertions stand.
+- The check of switching kept its limits when each start became 33 s longer.
 - The rest changed only in set-up, for new arguments and fields.
 
 ## The canvass
@@ -71,11 +75,11 @@ Clients recorded all that they sent and got. The networks had 4 to 40 validators
 
 | Find | Seen | Outcome |
 |---|---|---|
-| After nodes had strayed, a laggard looked like the witness. `genesis --continue` took its folder without `--accept-loss`, and served verdicts were replaced | 4 of 4 | Refused in 2 of 2 such runs. The operator must know which node was the witness; with its folder nothing was lost |
+| After nodes had strayed, a laggard looked like the witness. `genesis --continue` took its folder without `--accept-loss`, and served verdicts were replaced | 4 of 4 | Refused in 3 of 3 such runs. The operator must know which node was the witness; with its folder nothing was lost |
 | It also took the folder of a witness that had lost its batches | 2 of 2 | Refused in 2 of 2 |
-| A quorum went back to snapshots from before a [switch](../docs/switching.md). The old release could not read the witness, which was up all along, and replaced verdicts within 6 s | 3 of 3 | Peers are now asked for 3 s before the old release starts. At ten calls a second, a lone witness in a large network can still be missed |
+| A quorum went back to snapshots from before a [switch](../docs/switching.md). The old release could not read the witness, which was up all along, and replaced verdicts within 6 s | 3 of 3 | Asking peers for 3 s first missed a witness that was 12 s late. With 33 s, witnesses that were 12 and 25 s late stopped all. Only four nodes were tried, and the old program is still exposed if it runs alone |
 | After a switch, a node with `--previous` that had lost its folder never started | 2 of 2 | Mended by the same change |
-| In a continued network, a newcomer that restarts before it has its seat asks for `--adopt` | 1 | Open |
+| In a continued network, a newcomer that restarts before it has its seat asks for `--adopt` | 1 | Mended, and the same plan passes |
 
 My first try at the third find passed, wrongly: the snapshots were taken one after another, so the nodes' marks gave them away.
 
@@ -84,7 +88,7 @@ My first try at the third find passed, wrongly: the snapshots were taken one aft
 | Shards and stakes changing, with 113 kills and 34 disputes | Stakes, receipts and pages of one shard were right in both runs. Counts of work agreed and only rose, in the one where they were compared |
 | 22 to 40 validators, 10 to 25 blocks a second, lines of 1 to 10 Mbit/s with 2 to 5% loss, and up to a third killed | Right in three runs. The longest wait was 11 s |
 | 31 validators, 33 blocks a second, 2 Mbit/s and 10% loss, which is outside the envelope | Right, but 524 of 3,000 blocks were late, by up to 27 s |
-| Kills and pauses around a switch from 0.4.0, with disputes open | No wrong answer in eight. Twice a node that was restarted at once exited, since its old child still held the folder |
+| Kills and pauses around a switch from 0.4.0, with disputes open | No wrong answer in eleven. Twice a node that was restarted at once exited, since its old child still held the folder |
 | Single machines that go back to snapshots in turn, during or between holds | No lasting wait in five. No lying stray was tried |
 | `--continue --forked`; a witness without handovers; followers under faults | Right, but for the documented limit where another signer's key is new too |
-| Disputes under drawn faults and changes | Right in both. In one, 25 blocks were late after two outages and a hold in a row, on overloaded cores. That was not traced |
+| Disputes under drawn faults and changes | Right in all four, but two had late blocks: 25, and 12 of 202. Both came after over a minute of outages and holds, on cores that other networks shared. Neither was traced. The rig's seed does not repeat its faults, so one timely run of `046531a7` does not show whether this is new |
