@@ -46,7 +46,21 @@ empty it is 2 ms. At 100 Mbit/s 54 kB are 4.3 ms, and fit. So offload stays on. 
 
 ## What pacing gains alone
 
-150 real processes, 57 blocks a second, round trips of 100 ms, before proposals were coded. These are single runs on a shared host with a load of 110 to 190 on 32 cores, so even unlimited lines fall short.
+These are real processes on a quiet host of 32 cores, before proposals were coded, with one run of 30 to 40 s for each cell. The three with 150 validators shared the host. The lines are the scenario's own,
+with queues of 20 ms and round trips of 100 ms. Cells give the p99 of undisputed blocks and the longest wait, in seconds, and every run kept all promises.
+
+| Validators, blocks a second | Uplinks | Before | Paced |
+|---|---|---|---|
+| 150, 23 | 100 Mbit/s | 7.9; 9.5 | 2.6; 3.1 |
+| 150, 57 | 100 Mbit/s | 43.7; 47.0 | 4.9; 5.5 |
+| 150, 57 | 10 Gbit/s | 2.8; 3.2 | 3.9; 4.2 |
+| 900, 6.7 (`wan-900`) | 100 Mbit/s | 9.0; 10.8 | 2.8; 3.6 |
+| 900, 6.7 (`realistic`) | Plain loopback | 4.7; 6.4, on 20.0 cores | 4.5; 7.1, on 20.7 cores |
+
+So pacing alone misses the aim of 1.5 times the wait on unlimited lines at 57 blocks a second: it takes 1.8 times what the old link took on 10 Gbit/s. It also made those fast lines 1.1 s slower. My guess is that
+each node's first bursts of over 1 MB leave at 95 Mbit/s, and that its trains then hold up the next. Coded proposals shorten those bursts, but I have not repeated this row with them.
+
+The scenario's lines are gentler on the old link than `tc` is. The next runs, of 150 validators and 57 blocks a second, were made on a shared host with a load of 110 to 190 on 32 cores, so even unlimited lines fall short.
 
 | Lines | Link | Verdicts a second | P5 |
 |---|---|---|---|
