@@ -68,3 +68,17 @@ A machine that is slower on blocks than on its probe sends exactly what an overs
 There are now two flags. Long times raise `often_outvoted`, and only where the vote went against a good block. Everything else raises `often_refuted`.
 
 **What no count shows.** A reading does not prove a run. A validator can copy the times that are already in the log, though it is then a height late for most blocks. Proving execution would need a secret that only a run reveals, from the chain's executor.
+
+## Machines that are too slow to vote
+
+The first version flagged every machine with a ratio beyond 10 as idle, though it ran its blocks. The ledger refuses such a reading as a vote, so the lane passed, and a pass clears no debt.
+The test of late readings failed once we gave it a ratio of about 40.
+
+| Option | Verdict |
+|---|---|
+| Excuse a validator whose logged probe is beyond the range | One false hello would hide an idler for good |
+| Let its pass clear the debt | A pass says that the block was not run |
+| Take an owed reading at any ratio, as work and not as a vote | Chosen |
+
+The debt's time follows the machine's logged probe, up to a ratio of 100. An idler who claims such a probe is flagged after about ten minutes instead of a minute and a half.
+Machines with ratios of about 9, 15 and 40 now get no flag in eight simulated minutes.

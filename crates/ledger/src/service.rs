@@ -6,7 +6,7 @@
 
 use crate::{Effects, Ledger, OpenBlock, PATIENCE_US, Vote, conduct};
 use lattice_protocol::{Block, BlockReading, BlockRef, Rules, ValidatorId, Work};
-use lattice_rules::RATIO_RANGE_PPM;
+use lattice_rules::{Calibration, RATIO_RANGE_PPM};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -14,6 +14,8 @@ use std::sync::Arc;
 const MISSES_BEFORE_ARREARS: u8 = 8;
 /// The first block is run only in spare time, which a busy lane may never have.
 const LAPSES_OF_THE_IDLE: u8 = 2;
+/// An idler could otherwise put its flag off for ever, by claiming a slow probe.
+const SLOWEST_RATIO: u64 = 100;
 
 /// The counts are those of [`Work`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,10 +49,12 @@ impl Service {
 }
 
 impl Arrears {
-    /// Whether the slowest machine that may vote could have run it as far as a checker does, and been heard.
-    fn has_lapsed(&self, rules: &Rules, now_us: u64) -> bool {
-        let slowest = u64::from(*RATIO_RANGE_PPM.end()) / 1_000_000;
-        now_us >= self.logged_us + slowest * rules.check_depth_us() + PATIENCE_US
+    /// Whether the slowest machine that may vote, or this one if it is slower still, could have run it
+    /// as far as a checker does, and been heard.
+    fn has_lapsed(&self, rules: &Rules, machine: Option<Calibration>, now_us: u64) -> bool {
+        let own = machine.map_or(0, |it| it.ratio(it.profile.probe).scale(1) + 1);
+        let ratio = own.clamp(u64::from(*RATIO_RANGE_PPM.end()) / 1_000_000, SLOWEST_RATIO);
+        now_us >= self.logged_us + ratio * rules.check_depth_us() + PATIENCE_US
     }
 }
 
@@ -132,7 +136,7 @@ impl Ledger {
         for &validator in new.sample(&self.rules) {
             let has_lapsed = self.arrears(validator).map(|owed| {
                 let is_accepted = self.open_block(owed.block.shard, owed.block.slot).is_none();
-                is_accepted && owed.has_lapsed(&self.rules, logged_us)
+                is_accepted && owed.has_lapsed(&self.rules, self.calibration(validator), logged_us)
             });
             let service = &mut self.roster.get_mut(validator).service;
             if has_lapsed.unwrap_or(service.misses >= MISSES_BEFORE_ARREARS) {

@@ -13,7 +13,7 @@ pub(crate) fn add_duty(duties: &mut Vec<Duty>, ledger: &Ledger, me: ValidatorId)
     }
     let priority = if owed.is_urgent { Priority::Urgent } else { Priority::Spare };
     if let Some(planned) = duties.iter_mut().find(|duty| duty.reference == owed.reference) {
-        planned.priority = planned.priority.min(priority);
+        (planned.priority, planned.is_owed) = (planned.priority.min(priority), true);
         return;
     }
     let depth_us = ledger.rulebook().at(owed.logged_us).check_depth_us();
@@ -31,6 +31,7 @@ pub(crate) fn add_duty(duties: &mut Vec<Duty>, ledger: &Ledger, me: ValidatorId)
         class: None,
         band: None,
         may_pass: false,
+        is_owed: true,
         logged: None,
     }));
 }

@@ -81,15 +81,19 @@ fn so_is_a_whole_third_that_understates_every_block() {
     assert_flags(setting, 4);
 }
 
-/// Its ratio is about nine. Beyond ten, none of its readings could count (E3).
+/// Their ratios are about 9, 15 and 40. Beyond ten, a reading is no vote (E3).
 #[test]
 fn a_slow_machine_that_no_block_waits_for_clears_itself_with_late_readings() {
-    let setting = "duration = '5m'
-        network = { validators = 7, shards = 2, slot = '2s', backers = 1, checkers = 2 }
-        traffic.work = '2s'
-        groups.slow = { count = 1, pick = 'slowest' }
-        event = [{ at = '0s', until = '5s', kind = 'hardware-change', group = 'slow', factor = 3.5 }]";
-    let (plan, seen) = run(setting, 1);
-    let (work, ever) = &seen[usize::from(plan.groups["slow"][0])];
-    assert!(ever.is_empty() && work.late_readings > work.readings, "{ever:?}, {work}");
+    [3.5, 6.0, 16.0].into_par_iter().for_each(|factor| {
+        let setting = format!(
+            "duration = '8m'
+            network = {{ validators = 7, shards = 2, slot = '2s', backers = 1, checkers = 2 }}
+            traffic.work = '2s'
+            groups.slow = {{ count = 1, pick = 'slowest' }}
+            event = [{{ at = '0s', until = '5s', kind = 'hardware-change', group = 'slow', factor = {factor:?} }}]"
+        );
+        let (plan, seen) = run(&setting, 1);
+        let (work, ever) = &seen[usize::from(plan.groups["slow"][0])];
+        assert!(ever.is_empty() && work.late_readings > work.readings, "{factor}: {ever:?}, {work}");
+    });
 }
