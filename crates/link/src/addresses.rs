@@ -49,7 +49,7 @@ pub(super) struct Addresses {
     places: Arc<Places>,
     hosts: HashMap<String, Arc<Host>>,
     /// Each validator's host, and its port there.
-    known: Vec<(Arc<Host>, u16)>,
+    known: Vec<Option<(Arc<Host>, u16)>>,
     /// By validator, the hosts at which it was last sought, which are kept looked up.
     others: HashMap<usize, VecDeque<Arc<Host>>>,
 }
@@ -64,15 +64,22 @@ impl Addresses {
         let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
         let (places, hosts, known) = (Arc::new(Places::new()), HashMap::new(), Vec::new());
         let mut addresses = Self { own, look_up, places, hosts, known, others: HashMap::new() };
-        addresses.known = peers.map(|peer| addresses.locate(peer)).collect::<io::Result<_>>()?;
+        addresses.known =
+            peers.map(|peer| addresses.locate(peer).map(Some)).collect::<io::Result<_>>()?;
         Ok(addresses)
     }
 
     /// If `address` can never work, the old one stays.
     pub fn set(&mut self, peer: usize, address: String) -> io::Result<()> {
-        self.known[peer] = self.locate(address)?;
+        self.known.resize(self.known.len().max(peer + 1), None);
+        self.known[peer] = Some(self.locate(address)?);
         self.hosts.retain(|_, host| Arc::strong_count(host) > 1);
         Ok(())
+    }
+
+    /// Every id that has an address lies below this.
+    pub fn id_space(&self) -> usize {
+        self.known.len()
     }
 
     /// What `address`, at which `peer` may be, stands for. `None` until its name has resolved.
@@ -116,13 +123,14 @@ impl Addresses {
 
     /// Looks the peer's names up now, if it has any.
     pub fn doubt(&self, peer: usize) {
-        let hosts = self.others.get(&peer).into_iter().flatten().chain([&self.known[peer].0]);
+        let in_use = self.known.get(peer).into_iter().flatten().map(|(host, _)| host);
+        let hosts = self.others.get(&peer).into_iter().flatten().chain(in_use);
         hosts.for_each(|host| host.doubt.notify_one());
     }
 
-    /// `None` until the peer's name has resolved.
+    /// `None` until the peer has an address, and its name has resolved.
     pub fn of(&self, peer: usize) -> Option<SocketAddr> {
-        let (host, port) = &self.known[peer];
+        let (host, port) = self.known.get(peer)?.as_ref()?;
         host.at(*port)
     }
 }
@@ -294,6 +302,16 @@ mod tests {
         sleep(SLOW_LOOK_UP).await;
         assert_eq!([0, 1].map(|peer| addresses.of(peer)), [Some(at(2)), Some(at(7))]);
         assert_eq!(addresses.hosts.len(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_seat_that_the_genesis_lacks_has_no_address_until_it_is_given_one() {
+        let peers = ["127.0.0.1:1".to_owned()].into_iter();
+        let mut addresses = Addresses::new(at(9), peers, |_| async { Ok(Vec::new()) }).unwrap();
+        addresses.doubt(3);
+        assert_eq!((addresses.of(3), addresses.elsewhere(3, "127.0.0.5:1")), (None, Some(at(5))));
+        addresses.set(3, "127.0.0.4:1".into()).unwrap();
+        assert_eq!([0, 2, 3].map(|peer| addresses.of(peer)), [Some(at(1)), None, Some(at(4))]);
     }
 
     #[tokio::test]

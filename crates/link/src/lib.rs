@@ -139,7 +139,7 @@ impl Link {
         run: u32,
         now: Instant,
     ) -> Self {
-        let validators = committee.rules().validators;
+        let seats = committee.seats().clone();
         Self {
             origin: Origin::new(committee.history(), me),
             whereabouts: Whereabouts::new(&committee),
@@ -149,8 +149,8 @@ impl Link {
             first_serial: u64::from(run & (u32::MAX >> 1)) << 32,
             started: now,
             now,
-            peers: (0..validators).map(|_| Peer::default()).collect(),
-            routes: Routes::new(me, validators, run.into(), now),
+            peers: (0..seats.id_space()).map(|_| Peer::default()).collect(),
+            routes: Routes::new(me, seats, run.into(), now),
             next_id: run,
             reassembly: Reassembly::default(),
             kept: Kept::default(),
@@ -164,8 +164,10 @@ impl Link {
         }
     }
 
-    /// Goes on with the keys of another era. What was being sent or received is dropped.
-    pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
+    /// Goes on with the seats and keys of a later era. What was being sent or received is dropped.
+    pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret, socket: &mut dyn Socket) {
+        self.peers.resize_with(committee.seats().id_space(), Peer::default);
+        self.routes.enter(committee.seats(), self.now);
         let members =
             self.committee.genesis().validators.iter().zip(&committee.genesis().validators);
         for (peer, (old, new)) in self.peers.iter_mut().zip(members) {
@@ -175,6 +177,8 @@ impl Link {
         self.whereabouts.enter(&self.committee, &committee);
         (self.committee, self.secret) = (committee, secret);
         (self.reassembly, self.kept) = <_>::default();
+        self.unreadable.retain(|&peer| self.committee.seats().contains(peer));
+        self.tell_addresses(socket);
     }
 
     /// Some of the peers that may be in another era, since the last call. Anyone can claim to be one.
@@ -194,7 +198,8 @@ impl Link {
 
     /// Whether it has lately shown that it is in this node's era.
     pub fn shares_era(&self, peer: ValidatorId, now: Instant) -> bool {
-        self.peers[usize::from(peer)].opened.is_some_and(|at| now - at < ERA_SHOWN_FOR)
+        let opened = self.peers.get(usize::from(peer)).and_then(|peer| peer.opened);
+        opened.is_some_and(|at| now - at < ERA_SHOWN_FOR)
     }
 
     /// Whether it answers neither directly nor through others.
@@ -224,7 +229,9 @@ impl Link {
 
     /// Ignores a peer that sent what no honest node would.
     pub fn shun(&mut self, peer: ValidatorId, now: Instant) {
-        self.peers[usize::from(peer)].shunned_until = Some(now + SHUNNED_FOR);
+        if let Some(peer) = self.peers.get_mut(usize::from(peer)) {
+            peer.shunned_until = Some(now + SHUNNED_FOR);
+        }
     }
 
     /// Sends with [`Priority::Own`].
@@ -233,6 +240,7 @@ impl Link {
     }
 
     /// A message of one datagram is never repaired. A longer one is kept for that, once for all of `to`.
+    /// Those of them that hold no seat get nothing.
     pub fn send_with(
         &mut self,
         priority: Priority,
@@ -240,7 +248,8 @@ impl Link {
         message: Bytes,
         socket: &mut dyn Socket,
     ) {
-        self.note_repeats(to, &message);
+        let to = Vec::from_iter(to.iter().copied().filter(|&peer| self.is_peer(peer)));
+        self.note_repeats(&to, &message);
         let routes: Vec<_> =
             to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
         let hedges: Vec<_> = to
@@ -335,6 +344,10 @@ impl Link {
         }
     }
 
+    fn is_peer(&self, id: ValidatorId) -> bool {
+        id != self.origin.sender && self.committee.seats().contains(id)
+    }
+
     fn admit<'a>(
         &mut self,
         datagram: &'a [u8],
@@ -342,7 +355,7 @@ impl Link {
     ) -> Option<(ValidatorId, Content<'a>)> {
         let (origin, now) = (Origin::read(datagram)?, self.now);
         let sender = origin.sender;
-        let peer = self.peers.get(usize::from(sender)).filter(|_| sender != self.origin.sender)?;
+        let peer = self.peers.get(usize::from(sender)).filter(|_| self.is_peer(sender))?;
         if peer.shunned_until.is_some_and(|until| now < until) {
             return None;
         }

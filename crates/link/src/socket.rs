@@ -96,7 +96,7 @@ impl UdpSocket {
         state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
         state.set_send_buffer_size((&socket).into(), send_bytes)?;
         let for_sending = state.send_buffer_size((&socket).into())?;
-        let spares = Spares::new(address.ip(), send_bytes, for_sending, genesis.validators.len());
+        let spares = Spares::new(address.ip(), send_bytes, for_sending);
         let granted = state.recv_buffer_size((&socket).into())?;
         if is_too_small(granted, genesis.validators.len()) {
             tracing::warn!(
@@ -138,7 +138,9 @@ impl UdpSocket {
         let burst = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
         let send = || self.state.try_send((&self.socket).into(), &burst);
         let sent = match self.socket.try_io(Interest::WRITABLE, send) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.spares.try_send(&burst),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.spares.try_send(&burst, self.peers.id_space())
+            }
             sent => sent,
         };
         match sent {

@@ -19,19 +19,18 @@ const MOST_SPARES: usize = 64;
 pub struct Spares {
     host: IpAddr,
     buffer_bytes: usize,
-    most: usize,
+    granted: usize,
     sockets: Vec<(UdpSocket, UdpSocketState)>,
 }
 
 impl Spares {
     /// A socket that asks for `buffer_bytes` is `granted` so many.
-    pub fn new(host: IpAddr, buffer_bytes: usize, granted: usize, validators: usize) -> Self {
-        let most = (ROOM_PER_VALIDATOR * validators / granted.max(1)).min(MOST_SPARES);
-        Self { host, buffer_bytes, most, sockets: Vec::new() }
+    pub fn new(host: IpAddr, buffer_bytes: usize, granted: usize) -> Self {
+        Self { host, buffer_bytes, granted, sockets: Vec::new() }
     }
 
-    pub fn try_send(&mut self, burst: &Transmit) -> io::Result<()> {
-        for index in 0..self.most {
+    pub fn try_send(&mut self, burst: &Transmit, validators: usize) -> io::Result<()> {
+        for index in 0..(ROOM_PER_VALIDATOR * validators / self.granted.max(1)).min(MOST_SPARES) {
             if index == self.sockets.len() {
                 let socket = UdpSocket::bind((self.host, 0))?;
                 let state = UdpSocketState::new((&socket).into())?;

@@ -33,18 +33,21 @@ fn newest(committee: &Committee, peer: ValidatorId) -> usize {
 impl Whereabouts {
     /// Without a memory, the newest addresses are the best guess.
     pub fn new(committee: &Committee) -> Self {
-        let peers = 0..committee.rules().validators;
+        let ids = (0..).take(committee.seats().id_space());
         Self {
-            in_use: peers.clone().map(|peer| newest(committee, peer)).collect(),
-            untold: peers.filter(|_| committee.era() > 0).collect(),
+            in_use: ids.map(|peer| newest(committee, peer)).collect(),
+            untold: committee.seats().ids().filter(|_| committee.era() > 0).collect(),
             expected_to_move: BTreeSet::new(),
             last_turn: None,
         }
     }
 
     pub fn enter(&mut self, old: &Committee, new: &Committee) {
-        for peer in 0..new.rules().validators {
-            let address = old.addresses(peer).nth(self.in_use[usize::from(peer)]);
+        self.in_use.resize(new.seats().id_space(), 0);
+        self.expected_to_move.clear();
+        for peer in new.seats().ids() {
+            let in_use = || old.addresses(peer).nth(self.in_use[usize::from(peer)]);
+            let address = old.seats().contains(peer).then(in_use).flatten();
             let kept = new.addresses(peer).position(|each| Some(each) == address);
             self.untold.extend(kept.is_none().then_some(peer));
             self.choose(new, peer, kept.unwrap_or(newest(new, peer)));
@@ -72,11 +75,15 @@ impl Whereabouts {
 }
 
 impl Link {
-    pub(super) fn follow_moves(&mut self, socket: &mut dyn Socket) {
+    pub(super) fn tell_addresses(&mut self, socket: &mut dyn Socket) {
         for peer in std::mem::take(&mut self.whereabouts.untold) {
             let place = self.whereabouts.in_use[usize::from(peer)];
             self.committee.addresses(peer).nth(place).inspect(|it| socket.set_address(peer, it));
         }
+    }
+
+    pub(super) fn follow_moves(&mut self, socket: &mut dyn Socket) {
+        self.tell_addresses(socket);
         if let Some(peer) = self.whereabouts.next_turn(self.now) {
             self.knock(peer, socket);
         }

@@ -51,6 +51,7 @@ impl Ticket {
     pub(crate) fn is_valid(&self, committee: &Committee, seed: &Digest) -> bool {
         let member = committee.genesis().validators.get(usize::from(self.holder));
         self.rank(committee) < CANDIDATES
+            && committee.seats().contains(self.holder)
             && member.is_some_and(|member| {
                 self.beacon.is_of(&member.identity.draw_key, &domain(committee, seed), self.term)
             })

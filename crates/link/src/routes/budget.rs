@@ -35,16 +35,23 @@ impl Need {
     }
 }
 
+fn share_of_one(validators: usize) -> Limit {
+    let per_second = LEAST.max(FOR_ALL / validators as f64);
+    Limit { per_second, at_once: per_second * SAVED_SECONDS }
+}
+
 pub struct Budget {
     limit: Limit,
     spent: Limiter,
 }
 
 impl Budget {
-    pub fn new(validators: u16) -> Self {
-        let per_second = LEAST.max(FOR_ALL / f64::from(validators));
-        let limit = Limit { per_second, at_once: per_second * SAVED_SECONDS };
-        Self { limit, spent: Limiter::default() }
+    pub fn new(validators: usize) -> Self {
+        Self { limit: share_of_one(validators), spent: Limiter::default() }
+    }
+
+    pub fn share_among(&mut self, validators: usize) {
+        self.limit = share_of_one(validators);
     }
 
     pub fn spend(&mut self, cost: f64, need: Need, now: Instant) -> bool {

@@ -29,9 +29,7 @@ impl Routes {
         if is_known_wide || is_within(sampled, FRESH_FOR, now) {
             return;
         }
-        let others = (0..self.peers.len() as ValidatorId)
-            .filter(|peer| *peer != self.me && !self.silent.contains(peer));
-        let peers = others.sample(&mut self.rng, SAMPLED);
+        let peers = self.neighbours().into_iter().sample(&mut self.rng, SAMPLED);
         let route = Route { relays: Path::new(), is_checked: true };
         self.errands.extend(peers.iter().map(|&to| Errand::Say(to, route.clone(), Control::Ping)));
         self.sample = Some(Sample(peers, now));
@@ -59,7 +57,7 @@ impl Routes {
         let relays = match (way_back, is_untried && !self.detoured.is_empty()) {
             // The link works one way only, so no offer or reverse path may help.
             _ if is_silent && is_heard && self.rng.random() => {
-                vec![self.rng.random_range(0..self.peers.len() as ValidatorId)]
+                vec![self.seats.at_rank(self.rng.random_range(0..self.seats.count()))]
             }
             (Some((relays, _)), _) => relays.clone(),
             (None, true) if is_silent && self.rng.random() => self.way_further(peer)?,

@@ -21,7 +21,7 @@ use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
 use budget::{Budget, DETOUR_CHECK, Need};
 use check::{Check, is_within};
 use hedge::Sample;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Seats, ValidatorId};
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use search::Search;
 use std::{collections::BTreeSet, time::Duration};
@@ -82,7 +82,9 @@ impl Peer {
 
 pub struct Routes {
     me: ValidatorId,
+    seats: Seats,
     rng: StdRng,
+    /// By id, the vacant ones too.
     peers: Vec<Peer>,
     /// Those with a check under way.
     checking: BTreeSet<ValidatorId>,
@@ -99,7 +101,8 @@ pub struct Routes {
     stirring: BTreeSet<ValidatorId>,
     /// The silent peers that were last pinged and last looked up, in their turns.
     turns: [ValidatorId; 2],
-    last_called: ValidatorId,
+    /// By rank.
+    last_called: usize,
     looked_up: Option<Instant>,
     /// The median over peers, which liars cannot move far.
     usual_round_trip: Duration,
@@ -115,11 +118,11 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new(me: ValidatorId, validators: u16, seed: u64, now: Instant) -> Self {
+    pub fn new(me: ValidatorId, seats: Seats, seed: u64, now: Instant) -> Self {
         Self {
             me,
             rng: StdRng::seed_from_u64(seed),
-            peers: (0..validators).map(|_| Peer::default()).collect(),
+            peers: (0..seats.id_space()).map(|_| Peer::default()).collect(),
             checking: BTreeSet::new(),
             last_served: [me; 2],
             silent: BTreeSet::new(),
@@ -129,17 +132,38 @@ impl Routes {
             sample: None,
             stirring: BTreeSet::new(),
             turns: [me; 2],
-            last_called: me,
+            last_called: me.into(),
             looked_up: None,
             usual_round_trip: Duration::ZERO,
             averaged: None,
             usual_tries: 1.0,
             silent_in_a_row: 0,
-            budget: Budget::new(validators),
+            budget: Budget::new(seats.count()),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),
+            seats,
         }
+    }
+
+    /// Those who have left are no longer sought or relied on. All else that it has learnt still holds.
+    pub fn enter(&mut self, seats: &Seats, now: Instant) {
+        let old = std::mem::replace(&mut self.seats, seats.clone());
+        self.peers.resize_with(seats.id_space(), Peer::default);
+        self.budget.share_among(seats.count());
+        for leaver in old.ids().filter(|&id| !seats.contains(id)) {
+            self.peers[usize::from(leaver)] = Peer::default();
+            for set in [&mut self.checking, &mut self.silent, &mut self.slow, &mut self.stirring] {
+                set.remove(&leaver);
+            }
+            (self.search, self.sample) = (Search::new(now), None);
+        }
+        let are_seated = |relays: &Path| relays.iter().all(|&relay| seats.contains(relay));
+        self.ways.retain(are_seated);
+        for peer in &mut self.peers {
+            peer.detours.retain(|detour| are_seated(&detour.relays));
+        }
+        self.detoured.retain(|&peer| self.peers[usize::from(peer)].shortest_detour().is_some());
     }
 
     /// How many peers are silent, and how many of those answer through relays.
@@ -176,7 +200,7 @@ impl Routes {
     pub fn is_path_to(&self, end: ValidatorId, relays: &[ValidatorId]) -> bool {
         relays.len() <= MAX_RELAYS
             && relays.iter().enumerate().all(|(index, relay)| {
-                usize::from(*relay) < self.peers.len()
+                self.seats.contains(*relay)
                     && ![self.me, end].contains(relay)
                     && !relays[..index].contains(relay)
             })
@@ -324,6 +348,11 @@ impl Routes {
 
     fn peer(&self, peer: ValidatorId) -> &Peer {
         &self.peers[usize::from(peer)]
+    }
+
+    /// The peers that are not silent.
+    fn neighbours(&self) -> Vec<ValidatorId> {
+        self.seats.ids().filter(|peer| *peer != self.me && !self.silent.contains(peer)).collect()
     }
 
     /// Old samples may date from a slow spell, and liars can crowd the fresh ones, so neither alone

@@ -139,8 +139,7 @@ impl Routes {
             let is_unchecked = |other: &ValidatorId| {
                 self.is_stale(*other, CHECK_EVERY, now) && !self.peer(*other).direct.is_under_way()
             };
-            let unchecked: Vec<_> =
-                (0..self.peers.len() as ValidatorId).filter(is_unchecked).collect();
+            let unchecked: Vec<_> = self.seats.ids().filter(is_unchecked).collect();
             for &other in unchecked.sample(&mut self.rng, CHECKED_FOR_EACH_SILENT) {
                 self.check_directly(other);
             }

@@ -23,17 +23,18 @@ pub struct Attendance {
 impl Routes {
     /// Checks the next few peers.
     pub fn call_roll(&mut self, now: Instant) -> Attendance {
-        let validators = self.peers.len();
+        let validators = self.seats.count();
         for _ in 0..validators.div_ceil(TICKS_A_ROUND).max(LEAST_A_TICK) {
-            self.last_called = (self.last_called + 1) % validators as ValidatorId;
-            if self.is_stale(self.last_called, CHECK_EVERY, now) {
-                self.check_directly(self.last_called);
+            self.last_called = (self.last_called + 1) % validators;
+            let peer = self.seats.at_rank(self.last_called);
+            if self.is_stale(peer, CHECK_EVERY, now) {
+                self.check_directly(peer);
             }
         }
         let is_unchecked = |&peer: &ValidatorId| self.is_stale(peer, FRESH_FOR, now);
         Attendance {
             unreached: &self.silent - &self.detoured,
-            unchecked: (0..validators as ValidatorId).filter(is_unchecked).collect(),
+            unchecked: self.seats.ids().filter(is_unchecked).collect(),
         }
     }
 }

@@ -62,8 +62,7 @@ impl Routes {
         if self.search.asked.contains_key(&from) {
             return;
         }
-        let validators = self.peers.len();
-        let missed: Vec<_> = missed.iter().take_while(|&v| usize::from(v) < validators).collect();
+        let missed: Vec<_> = missed.iter().filter(|&peer| self.seats.contains(peer)).collect();
         // The more are asked about, the older an echo may be, so no asker draws many pings a second.
         let span = (SECOND * missed.len() as u32 / PINGS_FOR_ASKERS).clamp(CHECK_EVERY, FRESH_FOR);
         let mut must_wait = false;
@@ -177,10 +176,7 @@ impl Routes {
 
     fn ask(&mut self, now: Instant) {
         let gate = self.ways.any_gate(&mut self.rng).filter(|_| self.rng.random());
-        let neighbours = (0..self.peers.len() as ValidatorId)
-            .filter(|peer| *peer != self.me && !self.silent.contains(peer));
-        let neighbours: Vec<_> = neighbours.collect();
-        if let Some(peer) = gate.or_else(|| neighbours.choose(&mut self.rng).copied()) {
+        if let Some(peer) = gate.or_else(|| self.neighbours().choose(&mut self.rng).copied()) {
             self.search.awaited.insert(peer, (now, gate.is_none()));
             let (missed, trail) = (self.silent.iter().copied().collect(), self.any_trail());
             let route = self.choose(peer, now);

@@ -72,6 +72,10 @@ impl Ways {
         self.0.retain(|way| now - way.mentioned < WAY_KEPT_FOR);
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&Path) -> bool) {
+        self.0.retain(|way| is_kept(&way.relays));
+    }
+
     pub fn to(&self, end: ValidatorId) -> impl Iterator<Item = &Way> {
         self.0.iter().filter(move |way| way.ends.contains(end))
     }

@@ -75,7 +75,7 @@ impl Mesh {
         let (committee, mut rng) = (committee(size), StdRng::seed_from_u64(seed));
         let now = Instant::now();
         let start = |me| Link {
-            routes: Routes::new(me, size, rng.random(), now),
+            routes: Routes::new(me, committee.seats().clone(), rng.random(), now),
             ..Link::new(committee.clone(), secret(me), me, rng.random(), now)
         };
         Self {

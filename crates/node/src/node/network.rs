@@ -181,7 +181,7 @@ impl Network {
     }
 
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
-        self.link.enter(committee, secret);
+        self.link.enter(committee, secret, self.socket.as_mut());
         self.inbox.clear();
     }
 
