@@ -23,7 +23,7 @@ use bytes::Bytes;
 use downloads::Downloads;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, Quorum};
-use lattice_protocol::{Checkpoint, Digest, Header, Signers, ValidatorId, merkle::Frontier};
+use lattice_protocol::{Checkpoint, Digest, Header, Seats, Signers, ValidatorId, merkle::Frontier};
 use lattice_store::{Lack, Page};
 use tokio::time::Instant;
 
@@ -79,11 +79,14 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(me: ValidatorId, validators: u16, seed: [u8; 32], now: Instant) -> Self {
-        let others = (0..validators).filter(|&peer| peer != me).map(Peer::Seat).collect();
+    pub fn new(me: ValidatorId, seats: &Seats, seed: [u8; 32], now: Instant) -> Self {
         let (goal, batches, anchor, continuation, history, repair, suspect) = <_>::default();
-        let downloads = Downloads::new(others, seed, now);
+        let downloads = Downloads::new(me, seats, seed, now);
         Self { downloads, goal, batches, anchor, continuation, history, repair, suspect }
+    }
+
+    pub fn set_seats(&mut self, seats: &Seats) {
+        self.downloads.set_seats(seats);
     }
 
     /// They are asked for what no seat gives.

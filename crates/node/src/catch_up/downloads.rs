@@ -15,7 +15,7 @@ use crate::{
     timers::{FETCH_RETRY, FIRST_RACE_AFTER, SOURCE_KEPT_FOR, TRANSFER_TRIAL},
 };
 use bytes::Bytes;
-use lattice_protocol::Signers;
+use lattice_protocol::{Seats, Signers, ValidatorId};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -93,8 +93,9 @@ impl Download {
 }
 
 pub struct Downloads {
-    /// The other seats, and then leavers.
-    others: Vec<Peer>,
+    me: ValidatorId,
+    seats: Seats,
+    leavers: Vec<Peer>,
     rng: StdRng,
     /// Stamps count from here.
     epoch: Instant,
@@ -112,11 +113,13 @@ pub struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(others: Vec<Peer>, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(me: ValidatorId, seats: &Seats, seed: [u8; 32], now: Instant) -> Self {
         let (downloads, flows, sources, distrusted) = <_>::default();
         let mut rng = StdRng::from_seed(seed);
         Self {
-            others,
+            me,
+            seats: seats.clone(),
+            leavers: Vec::new(),
             next_id: rng.next_u32(),
             rng,
             epoch: now,
@@ -152,9 +155,18 @@ impl Downloads {
         self.downloads.retain(|download| is_wanted(&download.item));
     }
 
+    pub fn set_seats(&mut self, seats: &Seats) {
+        self.seats.clone_from(seats);
+        self.sources.retain(|peer| peer.seat().is_none_or(|seat| seats.contains(seat)));
+    }
+
     pub fn set_leavers(&mut self, leavers: impl Iterator<Item = Peer>) {
-        self.others.truncate(self.others.partition_point(|peer| peer.seat().is_some()));
-        self.others.extend(leavers);
+        self.leavers = leavers.collect();
+    }
+
+    fn others(&self) -> impl Iterator<Item = Peer> {
+        let seats = self.seats.ids().filter(|&seat| seat != self.me).map(Peer::Seat);
+        seats.chain(self.leavers.iter().copied())
     }
 
     /// Whether something that it wants seems to be gone.
@@ -188,7 +200,7 @@ impl Downloads {
             return Some(Some(idle));
         }
         // A source that sends true items slowly must not keep a node from faster ones.
-        let is_limited = (1..MAX_SOURCES.min(self.others.len())).contains(&self.sources.len())
+        let is_limited = (1..self.others().take(MAX_SOURCES).count()).contains(&self.sources.len())
             && self.sources.iter().all(|peer| self.flows[peer].is_at_limit());
         let recruiting = self.recruiting.get_or_insert(Doubling::new(self.patience, now));
         (pages().all(is_placed) && (is_limited || recruiting.take_due(now))).then_some(None)
@@ -316,12 +328,12 @@ impl Downloads {
     }
 
     fn candidates(&mut self, download: &Download, signers: Option<&Signers>) -> Vec<Peer> {
-        if self.others.iter().all(|peer| self.distrusted.contains(peer)) {
+        if self.others().all(|peer| self.distrusted.contains(&peer)) {
             self.distrusted.clear();
         }
         let is_sending =
             |peer| download.transfers.iter().any(|t| t.peer == peer && t.started.is_some());
-        let mut peers = self.others.clone();
+        let mut peers = Vec::from_iter(self.others());
         peers.retain(|peer| !self.distrusted.contains(peer) && !is_sending(*peer));
         peers.shuffle(&mut self.rng);
         let has_signed = |seat| signers.is_some_and(|signers| signers.contains(seat));

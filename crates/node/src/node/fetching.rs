@@ -36,6 +36,7 @@ impl Node {
     /// the skipped verdicts.
     pub(super) fn mend_archive(&mut self, now: Instant) -> Result<(), NodeError> {
         self.uploads.prune(now);
+        self.catch_up.set_seats(self.seat.committee.seats());
         self.seek_leavers(now);
         self.upkeep.collect(&self.archive)?;
         self.upkeep.scrub(&self.archive, self.network.courier.succession(), now);

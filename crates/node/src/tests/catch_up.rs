@@ -6,7 +6,7 @@ use crate::{
 };
 use lattice_link::DATAGRAM_BYTES;
 use lattice_ordering::{Ballot, Batch, Quorum};
-use lattice_protocol::{Certificate, Digest, Header, HexBytes, Verdict};
+use lattice_protocol::{Certificate, Digest, Header, HexBytes, Seats, Verdict};
 use lattice_store::{Archive, Lack, MemoryDisk};
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -42,7 +42,7 @@ fn lacking(lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
     let Lineage::Broken { missing, anchor } = behind.lineage(ahead.settled().digest) else {
         panic!("nothing lacks");
     };
-    let mut laggard = CatchUp::new(0, 4, [0; 32], now);
+    let mut laggard = CatchUp::new(0, &Seats::full(4), [0; 32], now);
     let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
     let ballot = Ballot::notarize(&ahead.settled().header, 0);
     laggard.set_goal(Some(Quorum { ballot, certificate }));
@@ -88,7 +88,8 @@ fn a_snapshot_waits_only_for_verdicts_that_the_node_may_have_signed() {
     let batches: Vec<_> = (0..SNAPSHOT_HEIGHTS).map(|_| grow(&mut ahead)).collect();
     let anchor = ahead.settled().header;
     let first_asked = |unsettled: usize, held| {
-        let (mut behind, mut laggard) = (empty_chain(), CatchUp::new(0, 4, [0; 32], now));
+        let (mut behind, mut laggard) =
+            (empty_chain(), CatchUp::new(0, &Seats::full(4), [0; 32], now));
         batches[..unsettled].iter().for_each(|batch| _ = behind.hold(batch.clone(), now));
         let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
         laggard.set_goal(Some(Quorum { ballot: Ballot::notarize(&anchor, 0), certificate }));

@@ -9,7 +9,9 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ordering::{Batch, Quorum};
-use lattice_protocol::{Digest, Evidence, Finding, Header, HexBytes, Role, ValidatorId, Verdict};
+use lattice_protocol::{
+    Digest, Evidence, Finding, Header, HexBytes, Role, Seats, ValidatorId, Verdict,
+};
 use lattice_store::{Archive, Lack};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{collections::BTreeMap, time::Duration};
@@ -138,7 +140,8 @@ impl Network {
     fn catch_up(&self, link: Link, peers: &[Peer], seed: u8) -> Outcome {
         let (start, mut rng) = (Instant::now(), StdRng::from_seed([seed; 32]));
         let me = peers.len() as ValidatorId;
-        let (mut laggard, behind) = (CatchUp::new(me, me + 1, [seed; 32], start), empty_chain());
+        let (mut laggard, behind) =
+            (CatchUp::new(me, &Seats::full(me + 1), [seed; 32], start), empty_chain());
         let mut uploads: Vec<_> = peers.iter().map(|_| Uploads::new(start)).collect();
         let false_snapshot = peers.iter().any(|peer| matches!(peer, Peer::Lying { .. }));
         let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
@@ -357,7 +360,7 @@ fn a_snapshot_that_is_longer_than_allowed_is_refused_at_its_first_piece() {
     let (network, now) = (Network::with_history(0, 1, 1), Instant::now());
     let most = MAX_SNAPSHOT_BYTES.div_ceil(PIECE_BYTES) as u16;
     for (count, is_taken) in [(most, true), (most + 1, false)] {
-        let mut laggard = CatchUp::new(1, 2, [0; 32], now);
+        let mut laggard = CatchUp::new(1, &Seats::full(2), [0; 32], now);
         laggard.set_goal(Some(network.goal.clone()));
         laggard.plan(Some(network.gap), &empty_chain(), 0, now);
         let (peer, Fetch { transfer, stamp, .. }) = laggard.requests(None, now).remove(0);

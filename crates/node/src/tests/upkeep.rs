@@ -4,7 +4,7 @@ use crate::{
     timers::TICK,
     upkeep::Upkeep,
 };
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, Seats};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use std::{io, sync::Arc};
 use tokio::time::{Instant, sleep};
@@ -55,7 +55,7 @@ async fn a_slow_disk_takes_no_rest_between_two_short_holes() {
         archive.skip_to(&whole.frontier_at(size).unwrap()).unwrap();
     }
     let (mut upkeep, mut uploads) = (Upkeep::new(0, start), Uploads::new(start));
-    let mut catch_up = CatchUp::new(0, 4, [0; 32], start);
+    let mut catch_up = CatchUp::new(0, &Seats::full(4), [0; 32], start);
     while archive.missing() > 0 {
         let now = Instant::now();
         assert!(now - start < 30 * SECOND, "{} verdicts are still missing", archive.missing());
