@@ -125,7 +125,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
             now,
         )?;
     archive.resume(chain.settled().verdicts())?;
-    let catch_up = CatchUp::new(me, committee.rules().validators, rng.random(), now);
+    let catch_up = CatchUp::new(me, committee.seats(), rng.random(), now);
     let upkeep = Upkeep::new(rng.random(), now);
     let is_forgotten = |lock: &&Quorum| {
         lock.ballot.view > chain.settled().header.view && chain.batch(&lock.ballot.header).is_none()
