@@ -27,7 +27,7 @@ pub struct Whereabouts {
 }
 
 fn newest(committee: &Committee, peer: ValidatorId) -> usize {
-    committee.addresses(peer).count() - 1
+    committee.addresses(peer).count().saturating_sub(1)
 }
 
 impl Whereabouts {
@@ -46,8 +46,7 @@ impl Whereabouts {
         self.in_use.resize(new.seats().id_space(), 0);
         self.expected_to_move.clear();
         for peer in new.seats().ids() {
-            let in_use = || old.addresses(peer).nth(self.in_use[usize::from(peer)]);
-            let address = old.seats().contains(peer).then(in_use).flatten();
+            let address = old.addresses(peer).nth(self.in_use[usize::from(peer)]);
             let kept = new.addresses(peer).position(|each| Some(each) == address);
             self.untold.extend(kept.is_none().then_some(peer));
             self.choose(new, peer, kept.unwrap_or(newest(new, peer)));
