@@ -18,20 +18,17 @@ impl Ledger {
                 counted.push(petition.clone());
                 Arc::make_mut(&mut self.governance).take(
                     petition,
-                    &self.rules,
+                    (&self.rules, &self.seats),
                     (height, self.now_us),
                 );
             }
         }
         if self.governance.is_due(height, self.now_us) {
             let beacon = self.orders.beacon;
-            Arc::make_mut(&mut self.governance).end_height(
-                &self.rules,
-                (height, self.now_us),
-                beacon,
-            );
-            self.governance.clone().enacted.iter().for_each(|change| self.enact(change));
+            Arc::make_mut(&mut self.governance).end_height((height, self.now_us), beacon);
+            self.hand_over(&self.governance.clone().enacted, height);
         }
+        self.pass_vacatings(height);
         self.legacy.prune(&self.blocks);
         counted
     }
@@ -44,18 +41,46 @@ impl Ledger {
         }
     }
 
+    /// G5
+    fn hand_over(&mut self, changes: &[Change], height: u64) {
+        if changes.iter().any(Change::alters_rules) {
+            self.legacy.keep_rules(self.rules.clone(), self.now_us);
+        }
+        let seats = self.seats.after(changes);
+        let former = std::mem::replace(&mut self.seats, seats);
+        self.rules = self.rules.after(changes);
+        self.roster.make_room(&self.seats);
+        self.ratios.make_room(&self.seats);
+        changes.iter().for_each(|change| self.enact(change));
+        if self.seats != former {
+            self.orders.refit_lists(&former, &self.seats);
+            self.roster.trim_bench(&self.rules);
+            Arc::make_mut(&mut self.governance).recount((&self.rules, &self.seats), height);
+        }
+    }
+
+    /// The operator's machine is gone. What it has staked still counts.
+    fn unseat(&mut self, validator: ValidatorId) {
+        self.drop_votes(validator);
+        self.ratios.forget(validator);
+        self.roster.unseat(validator);
+        Arc::make_mut(&mut self.offences).forget(validator);
+    }
+
     /// Keys and addresses are the committee's business.
     fn enact(&mut self, change: &Change) {
         match *change {
-            Change::Seat { validator, .. } => {
+            Change::Seat { validator, .. } | Change::AddSeat { validator, .. } => {
+                self.unseat(validator);
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
-                self.clear_arrears(validator);
                 self.roster.reseat(validator, self.now_us);
-                self.drop_votes(validator);
-                self.ratios.forget(validator);
-                Arc::make_mut(&mut self.offences).forget(validator);
             }
-            Change::Rules(_) => self.legacy.keep_rules(self.rules.clone(), self.now_us),
+            Change::VacateSeat { validator } => {
+                self.unseat(validator);
+                for block in self.open_references() {
+                    self.blocks.get_mut(&block).vacated.insert(validator);
+                }
+            }
             Change::Producer { shard, .. } => self.blocks.change_key(shard),
             Change::AddShard { shard, .. } => self.blocks.add_shard(shard),
             Change::RetireShard { shard } => {
@@ -64,15 +89,14 @@ impl Ledger {
             Change::Extension(_) => {
                 change.stake().into_iter().for_each(|it| self.roster.restake(it))
             }
-            Change::Keys { .. } | Change::Address { .. } => {}
+            Change::Keys { .. } | Change::Address { .. } | Change::Rules(_) => {}
         }
-        self.rules = self.rules.after([change]);
     }
 
     /// Whether logging it would change anything. False if it is in the log, or approves a motion
     /// that has passed.
     pub fn wants_petition(&self, petition: &Petition) -> Result<bool, Denial> {
-        if !self.seats.contains(petition.validator()) {
+        if !self.seats.contains(petition.validator()) && !matches!(petition, Petition::Arrival(_)) {
             return Err(ChangeError::UnknownValidator(petition.validator()).into());
         }
         petition.motion().map_or(Ok(()), |motion| motion.fits(&self.rules, &self.seats))?;
@@ -80,6 +104,7 @@ impl Ledger {
         if let Some(motion) = petition.motion().filter(|_| is_wanted) {
             self.check_shards(motion)?;
             self.check_stakes(motion)?;
+            self.governance.check_size(motion, (&self.rules, &self.seats))?;
         }
         Ok(is_wanted)
     }
@@ -138,7 +163,7 @@ impl Ledger {
     /// The new operators for whom alone motions wait, with their addresses.
     pub fn awaited_operators(&self) -> impl Iterator<Item = (Arrival, &str)> {
         let is_free = |open: &&OpenMotion| self.novices_awaited_by(open).is_empty();
-        self.open_motions().filter(is_free).flat_map(|open| open.awaited(&self.rules))
+        self.open_motions().filter(is_free).flat_map(OpenMotion::awaited)
     }
 
     /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
@@ -152,7 +177,7 @@ impl Ledger {
 
     /// The present and coming novices that leave no room for an approved motion's new operators.
     pub fn novices_awaited_by(&self, open: &OpenMotion) -> Vec<ValidatorId> {
-        match open.awaited(&self.rules).next() {
+        match open.awaited().next() {
             Some(_) => self.governance.novices_in_the_way(&open.motion, &self.rules),
             None => Vec::new(),
         }
@@ -177,6 +202,11 @@ impl Ledger {
     /// As they will be once all that has passed is in force.
     pub fn coming_rules(&self) -> Rules {
         self.governance.coming_rules(&self.rules)
+    }
+
+    /// Likewise.
+    pub fn coming_seats(&self) -> Seats {
+        self.seats.after(self.governance.coming_changes())
     }
 
     /// The seat's next motion, with premises that hold now.

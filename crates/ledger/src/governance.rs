@@ -1,9 +1,10 @@
-//! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8).
+//! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
-use crate::SECOND_US;
+use crate::{SECOND_US, sizing, upgrade::recode};
+use lattice_frozen::inheritance as old;
 use lattice_protocol::{
-    Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Rules,
-    SNAPSHOT_HEIGHTS, Signers, ValidatorId,
+    Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Release, Rules,
+    SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -68,6 +69,12 @@ pub enum Denial {
     OtherStake(ValidatorId),
     #[error("the motion waits until the newcomers of other seats hold the whole history")]
     TooManyNovices,
+    #[error(
+        "at most {most} of {validators} validators may be new at once; add the rest by a later motion"
+    )]
+    TooManyNewcomers { most: usize, validators: u16 },
+    #[error("only {ready} validators are ready for that release, and a switch needs {needed}")]
+    TooFewReady { ready: usize, needed: usize },
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
     KeysAreChanging(u64),
     #[error(
@@ -85,17 +92,25 @@ pub struct OpenMotion {
     pub expires_us: u64,
     /// The seats whose new operators have answered at their addresses.
     pub arrived: Signers,
+    /// At which it first had a quorum's approvals. It needs no more, however the seats change then.
+    pub approved_height: Option<u64>,
 }
 
 impl OpenMotion {
-    fn is_approved(&self, rules: &Rules) -> bool {
-        self.approvals.count() >= rules.quorum()
+    fn is_approved(&self) -> bool {
+        self.approved_height.is_some()
+    }
+
+    /// G12: the first handover that it may have, if it vacates seats and lacks no approval or arrival.
+    pub fn earliest_vacating(&self) -> Option<u64> {
+        let is_ready = self.motion.vacates() && self.awaited().next().is_none();
+        self.approved_height.filter(|_| is_ready).map(|height| after_notice(&self.motion, height))
     }
 
     /// The new operators who have yet to answer, with their addresses. None until it has its
     /// approvals, since one that answered weeks ago may be gone.
-    pub fn awaited(&self, rules: &Rules) -> impl Iterator<Item = (Arrival, &str)> {
-        let approved = self.is_approved(rules).then(|| self.motion.arrivals());
+    pub fn awaited(&self) -> impl Iterator<Item = (Arrival, &str)> {
+        let approved = self.is_approved().then(|| self.motion.arrivals());
         approved.into_iter().flatten().filter(|(it, _)| !self.arrived.contains(it.validator))
     }
 }
@@ -123,7 +138,7 @@ pub(crate) struct Governance {
     authors: BTreeMap<ValidatorId, Authorship>,
     /// By author.
     pub open: BTreeMap<ValidatorId, OpenMotion>,
-    /// In the order in which they passed, which is that of their heights.
+    /// By height, and then in the order in which they passed.
     pub scheduled: Vec<Scheduled>,
     /// The changes with which the last height ended its era.
     pub enacted: Vec<Change>,
@@ -137,6 +152,32 @@ pub(crate) struct Governance {
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
 }
 
+/// The rules and the seats that are in force.
+type Present<'a> = (&'a Rules, &'a Seats);
+
+/// G4
+fn after_notice(motion: &Motion, now: u64) -> u64 {
+    let has_keys = motion.new_identities().next().is_some();
+    let notice = if has_keys { KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
+    (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS)
+}
+
+/// G11: whether it could ever take effect after those that have passed, which lead to `coming`.
+fn check_size(motion: &Motion, coming: &(Rules, Seats)) -> Result<(), Denial> {
+    let (rules, seats) = coming;
+    motion.fits(rules, seats)?;
+    sizing::check(&motion.changes, coming)?;
+    let after = rules.after(&motion.changes);
+    let (most, validators) = (after.faulty(), after.validators);
+    (seats_given(motion).count() <= most)
+        .then_some(())
+        .ok_or(Denial::TooManyNewcomers { most, validators })
+}
+
+fn seats_vacated(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
+    motion.changes.iter().filter(|change| !change.gives_a_seat()).filter_map(Change::unseats)
+}
+
 fn seats_given(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
     motion.changes.iter().filter(|change| change.gives_a_seat()).filter_map(Change::validator)
 }
@@ -145,10 +186,14 @@ fn seats_staked(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
     motion.changes.iter().filter_map(Change::stake).map(|stake| stake.validator)
 }
 
-/// Those whose next holders may come with an empty disk. An operator who has lost its keys may
-/// have lost that too.
-fn seats_emptied(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
-    motion.new_identities().filter(|_| !motion.is_own()).map(|(seat, _)| seat)
+/// New holders may come with an empty disk. An operator who has lost its keys may have lost that too.
+fn novices_after<'a>(novices: &Signers, motions: impl IntoIterator<Item = &'a Motion>) -> Signers {
+    let mut novices = BTreeSet::from_iter(novices.iter());
+    for change in motions.into_iter().filter(|it| !it.is_own()).flat_map(|it| &it.changes) {
+        change.unseats().inspect(|seat| _ = novices.remove(seat));
+        novices.extend(change.new_identity().map(|(seat, _)| seat));
+    }
+    novices.into_iter().collect()
 }
 
 /// The first seat to which `motion` gives a key that `other` gives too.
@@ -169,6 +214,8 @@ fn is_overtaken(open: &Motion, passed: &Motion) -> bool {
         || seats_staked(open).any(|seat| is_given(seat) || is_staked(seat))
         || open.changes.iter().filter_map(Change::validator).any(is_given)
         || shared_key(open, passed).is_some()
+        || Release::named_by(&passed.changes)
+            .is_some_and(|it| Release::named_by(&open.changes) == Some(it))
 }
 
 fn without(seats: &Signers, validator: ValidatorId) -> Signers {
@@ -181,6 +228,19 @@ fn revise(revisions: &mut BTreeMap<ValidatorId, u32>, seat: ValidatorId) {
 }
 
 impl Governance {
+    /// No earlier protocol kept novices, or changed stakes or the number of seats.
+    pub fn inherit(old: &old::Governance, rules: &Rules) -> Self {
+        type Open = (Digest, Arc<Motion>, Signers, u64, Signers);
+        let inherit =
+            |(author, (id, motion, approvals, expires_us, arrived)): (ValidatorId, Open)| {
+                let approved_height = (approvals.count() >= rules.quorum()).then_some(0);
+                (author, OpenMotion { id, motion, approvals, expires_us, arrived, approved_height })
+            };
+        let (authors, open, scheduled, enacted, ticket_seed, owed_change) = recode(old);
+        let open = BTreeMap::into_iter(open).map(inherit).collect();
+        Self { authors, open, scheduled, enacted, ticket_seed, owed_change, ..Self::default() }
+    }
+
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }
@@ -197,7 +257,7 @@ impl Governance {
                 self.wants_motion(&signed.message.motion, Some(&signed.message), rules, now_us)
             }
             Petition::Custody(signed) => Ok(self.novices.contains(signed.message.validator)),
-            Petition::Approval(signed) => self.wants_approval(&signed.message),
+            Petition::Approval(signed) => self.wants_approval(&signed.message, rules),
             Petition::Arrival(signed) => self.wants_arrival(&signed.message, rules),
         }
     }
@@ -243,8 +303,9 @@ impl Governance {
             return Err(Denial::OtherRules);
         }
         let mut new_rules = motion.changes.iter().filter_map(Change::new_rules);
-        let keeps_shards = new_rules.all(|new| new.shards == coming.shards);
-        keeps_shards.then_some(()).ok_or(ChangeError::FixedRule.into())
+        let sizes = (coming.after(&motion.changes).validators, coming.shards);
+        let keeps_sizes = new_rules.all(|new| (new.validators, new.shards) == sizes);
+        keeps_sizes.then_some(()).ok_or(ChangeError::FixedRule.into())
     }
 
     /// G2. The first rotation to be logged wins, and a seat that a quorum has taken away cannot be
@@ -270,18 +331,34 @@ impl Governance {
         }
     }
 
-    fn wants_approval(&self, approval: &Approval) -> Result<bool, Denial> {
+    fn wants_approval(&self, approval: &Approval, rules: &Rules) -> Result<bool, Denial> {
         let Some(open) = self.find_open(&approval.motion)? else { return Ok(false) };
         // It may have been logged under an earlier protocol, which asked less.
         let mut new_rules = open.motion.changes.iter().filter_map(Change::new_rules);
         new_rules.try_for_each(Rules::validate_v3).map_err(ChangeError::Rules)?;
-        Ok(!open.approvals.contains(approval.validator))
+        if open.approvals.contains(approval.validator) {
+            return Ok(false);
+        }
+        let release = Release::named_by(&open.motion.changes);
+        release.map_or(Ok(()), |release| self.check_readiness(release, rules)).map(|()| true)
+    }
+
+    /// A validator says that it is ready by having a motion open that names the release.
+    fn check_readiness(&self, release: Release, rules: &Rules) -> Result<(), Denial> {
+        let leavers = Signers::from_iter(self.coming_changes().filter_map(Change::unseats));
+        let staying = self.open.iter().filter(|&(&author, _)| !leavers.contains(author));
+        let ready = staying
+            .filter(|(_, it)| Release::named_by(&it.motion.changes) == Some(release))
+            .count();
+        let needed =
+            Release::ready_needed(rules).max(Release::ready_needed(&self.coming_rules(rules)));
+        (ready >= needed).then_some(()).ok_or(Denial::TooFewReady { ready, needed })
     }
 
     fn wants_arrival(&self, arrival: &Arrival, rules: &Rules) -> Result<bool, Denial> {
         let open = self.find_open(&arrival.motion)?;
         match open.filter(|open| !open.arrived.contains(arrival.validator)) {
-            Some(open) if open.awaited(rules).all(|(awaited, _)| awaited != *arrival) => {
+            Some(open) if open.awaited().all(|(awaited, _)| awaited != *arrival) => {
                 Err(Denial::Unexpected(arrival.validator))
             }
             Some(open) if !self.novices_in_the_way(&open.motion, rules).is_empty() => {
@@ -292,14 +369,24 @@ impl Governance {
     }
 
     /// G8. The seats that lack the history, or soon will, if the motion's would make them too many.
-    /// One that only replaces such a seat never waits.
+    /// One that only replaces or vacates such seats never waits.
     pub fn novices_in_the_way(&self, motion: &Motion, rules: &Rules) -> Vec<ValidatorId> {
-        let coming = self.scheduled.iter().flat_map(|passed| seats_emptied(&passed.motion));
-        let novices: BTreeSet<_> = self.novices.iter().chain(coming).collect();
-        let given: BTreeSet<_> = seats_given(motion).collect();
-        let fits = given.is_subset(&novices)
-            || given.union(&novices).count() <= rules.seats_given_at_once();
-        if fits { Vec::new() } else { novices.difference(&given).copied().collect() }
+        let novices = novices_after(&self.novices, self.scheduled.iter().map(|it| &*it.motion));
+        let named = Signers::from_iter(seats_given(motion).chain(seats_vacated(motion)));
+        let others = Vec::from_iter(novices.iter().filter(|&seat| !named.contains(seat)));
+        let room = self.coming_rules(rules).after(&motion.changes).faulty();
+        let fits = named.iter().all(|seat| novices.contains(seat))
+            || others.len() + Signers::from_iter(seats_given(motion)).count() <= room;
+        if fits { Vec::new() } else { others }
+    }
+
+    /// G11
+    pub fn check_size(&self, motion: &Motion, present: Present) -> Result<(), Denial> {
+        check_size(motion, &self.coming(present))
+    }
+
+    fn coming(&self, (rules, seats): Present) -> (Rules, Seats) {
+        (self.coming_rules(rules), seats.after(self.coming_changes()))
     }
 
     /// As they will be once all that has passed is in force.
@@ -313,67 +400,103 @@ impl Governance {
     }
 
     /// Takes one that is wanted.
-    pub fn take(&mut self, petition: &Petition, rules: &Rules, (height, now_us): (u64, u64)) {
-        let passed = match petition {
-            Petition::Motion(signed) => self.take_motion(&signed.message, now_us),
-            Petition::Proposal(signed) => self.take_motion(&signed.message.motion, now_us),
+    pub fn take(&mut self, petition: &Petition, present: Present, now @ (height, _): (u64, u64)) {
+        match petition {
+            Petition::Motion(signed) => self.take_motion(&signed.message, present, now),
+            Petition::Proposal(signed) => self.take_motion(&signed.message.motion, present, now),
             Petition::Custody(signed) => {
-                self.novices = without(&self.novices, signed.message.validator);
-                None
+                self.novices = without(&self.novices, signed.message.validator)
             }
             Petition::Approval(signed) => {
                 let Approval { validator, motion } = signed.message;
-                self.advance(&motion, rules, |open| open.approvals.insert(validator))
+                self.advance(&motion, present, height, |open| open.approvals.insert(validator))
             }
             Petition::Arrival(signed) => {
                 let Arrival { validator, motion, .. } = signed.message;
-                self.advance(&motion, rules, |open| open.arrived.insert(validator))
+                self.advance(&motion, present, height, |open| open.arrived.insert(validator))
             }
-        };
-        passed.into_iter().for_each(|motion| self.schedule(motion, height));
+        }
     }
 
-    /// Returns it if it needs no approval.
-    fn take_motion(&mut self, motion: &Motion, now_us: u64) -> Option<Arc<Motion>> {
+    fn take_motion(&mut self, motion: &Motion, present: Present, (height, now_us): (u64, u64)) {
         let (id, motion) = (motion.id(), Arc::new(motion.clone()));
         let author = self.authors.entry(motion.validator).or_default();
         (author.next_serial, author.last_motion) = (author.next_serial.wrapping_add(1), id);
         if motion.is_own() {
             author.rested_us = author.rested_us.max(now_us) + OWN_MOTION_EVERY_US;
-            return Some(motion);
+            return self.schedule(after_notice(&motion, height), motion, present);
         }
         self.open.remove(&motion.validator);
         if !motion.changes.is_empty() {
             let (approvals, expires_us) =
                 (Signers::from_iter([motion.validator]), now_us + OPEN_FOR_US);
-            let open = OpenMotion { id, motion, approvals, expires_us, arrived: <_>::default() };
+            let open = OpenMotion {
+                id,
+                motion,
+                approvals,
+                expires_us,
+                arrived: <_>::default(),
+                approved_height: None,
+            };
             self.open.insert(open.motion.validator, open);
         }
-        None
     }
 
-    /// G3. Returns the motion if it passes by this step.
+    /// G3
     fn advance<T>(
         &mut self,
         id: &Digest,
-        rules: &Rules,
+        present: Present,
+        height: u64,
         step: impl FnOnce(&mut OpenMotion) -> T,
-    ) -> Option<Arc<Motion>> {
-        let (&author, open) = self.open.iter_mut().find(|(_, open)| open.id == *id)?;
+    ) {
+        let Some((&author, open)) = self.open.iter_mut().find(|(_, open)| open.id == *id) else {
+            return;
+        };
         step(open);
-        let has_passed = open.is_approved(rules) && open.awaited(rules).next().is_none();
-        has_passed.then(|| self.open.remove(&author))?.map(|open| open.motion)
+        if open.approvals.count() >= present.0.quorum() {
+            open.approved_height.get_or_insert(height);
+        }
+        if open.is_approved() && open.awaited().next().is_none() && !open.motion.vacates() {
+            let soonest = after_notice(&open.motion, height);
+            self.pass(author, present, soonest);
+        }
+    }
+
+    /// A smaller quorum may have approved a motion already, and has no one left to complete it.
+    pub fn recount(&mut self, present: Present, height: u64) {
+        let has_quorum = |open: &&OpenMotion| open.approvals.count() >= present.0.quorum();
+        for id in Vec::from_iter(self.open.values().filter(has_quorum).map(|open| open.id)) {
+            self.advance(&id, present, height, |_| ());
+        }
+    }
+
+    /// Whether the motions that are due after this height would be the same if `motion` went before them.
+    pub fn may_overtake(&self, motion: &Motion, height: u64) -> bool {
+        let is_named = |seat| motion.changes.iter().any(|it| it.validator() == Some(seat));
+        let mut later = self.scheduled.iter().filter(|passed| passed.height > height);
+        later.all(|passed| passed.motion.is_own() && !is_named(passed.motion.validator))
+    }
+
+    pub fn pass(&mut self, author: ValidatorId, present: Present, soonest: u64) {
+        if let Some(open) = self.open.remove(&author) {
+            self.schedule(soonest, open.motion, present);
+        }
     }
 
     /// G4
-    fn schedule(&mut self, motion: Arc<Motion>, now: u64) {
-        let has_keys = motion.new_identities().next().is_some();
-        let notice = if has_keys { KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
-        let soonest = (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS);
-        let height = soonest.max(self.scheduled.last().map_or(0, |last| last.height));
+    fn schedule(&mut self, soonest: u64, motion: Arc<Motion>, present: Present) {
+        let last = self.scheduled.last().filter(|_| !motion.vacates());
+        let height = soonest.max(last.map_or(0, |last| last.height));
         self.open.retain(|_, open| !is_overtaken(&open.motion, &motion));
         seats_staked(&motion).for_each(|seat| revise(&mut self.stake_revisions, seat));
-        self.scheduled.push(Scheduled { height, id: motion.id(), motion });
+        let moves_limits = motion.changes.iter().any(Change::alters_rules);
+        let place = self.scheduled.partition_point(|passed| passed.height <= height);
+        self.scheduled.insert(place, Scheduled { height, id: motion.id(), motion });
+        if moves_limits {
+            let coming = self.coming(present);
+            self.open.retain(|_, open| check_size(&open.motion, &coming).is_ok());
+        }
     }
 
     /// Whether [`Self::end_height`] would change anything. In most heights it would not.
@@ -385,11 +508,10 @@ impl Governance {
     }
 
     /// G5
-    pub fn end_height(&mut self, rules: &Rules, (height, now_us): (u64, u64), beacon: Digest) {
+    pub fn end_height(&mut self, (height, now_us): (u64, u64), beacon: Digest) {
         self.open.retain(|_, open| now_us < open.expires_us);
         let due: Vec<_> = self.scheduled.extract_if(.., |passed| passed.height <= height).collect();
-        let emptied = due.iter().flat_map(|passed| seats_emptied(&passed.motion));
-        self.novices = self.novices.iter().chain(emptied).collect();
+        self.novices = novices_after(&self.novices, due.iter().map(|passed| &*passed.motion));
         self.enacted = due.iter().flat_map(|passed| passed.motion.changes.clone()).collect();
         let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
         self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
@@ -397,10 +519,11 @@ impl Governance {
             self.ticket_seed = Some(beacon);
         }
         for change in &self.enacted {
-            let Some((validator, _)) = change.new_identity() else { continue };
+            let rekeyed = change.new_identity().map(|(seat, _)| seat);
+            let Some(validator) = rekeyed.or(change.unseats()) else { continue };
             // One that has had its quorum may wait through several handovers for its turn.
-            self.open.retain(|&author, open| author != validator || open.is_approved(rules));
-            for open in self.open.values_mut().filter(|open| !open.is_approved(rules)) {
+            self.open.retain(|&author, open| author != validator || open.is_approved());
+            for open in self.open.values_mut().filter(|open| !open.is_approved()) {
                 open.approvals = without(&open.approvals, validator);
             }
             if change.gives_a_seat() {

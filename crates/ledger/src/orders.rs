@@ -69,6 +69,13 @@ impl Orders {
         Draw { seed, seats: seats.clone(), last, walks: [none, newer, older] }.into()
     }
 
+    /// A list's length and weights follow from the set, and these are still to be used.
+    pub fn refit_lists(&mut self, former: &Seats, seats: &Seats) {
+        for list in &mut self.lists {
+            *list = SkipList::new(seats, former.ids().filter(|&id| list.skips(id)));
+        }
+    }
+
     pub fn lists(&self) -> impl Iterator<Item = &SkipList> {
         self.lists.iter()
     }

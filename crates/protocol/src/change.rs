@@ -1,10 +1,11 @@
-//! Changes to a network's keys, addresses, shards, stakes and rules, and the motions that ask for them.
+//! Changes to a network's seats, keys, addresses, shards, stakes and rules, and the motions that ask for them.
 
 use crate::{
-    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS, Rules,
-    RulesError, Seats, StakeChange, Statement, ValidatorId, points,
+    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS,
+    MAX_VALIDATORS, Release, Rules, RulesError, Seats, StakeChange, Statement, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
+use std::{cell::LazyCell, slice};
 use utoipa::ToSchema;
 
 /// A new identity takes every validator about a millisecond to check.
@@ -25,7 +26,7 @@ pub enum Change {
         #[schema(value_type = String)]
         key: HexBytes<32>,
     },
-    /// All the rules, as they are to be. It leaves the number of shards as it finds it.
+    /// All the rules, as they are to be. It leaves the numbers of validators and shards as it finds them.
     Rules(Rules),
     /// A change of stake, or whatever else a later protocol can change. It leaves the keys, the
     /// shards and these rules as they are, so a client need only hash it.
@@ -38,6 +39,10 @@ pub enum Change {
     },
     /// It takes no more blocks. It keeps its number and its verdicts.
     RetireShard { shard: u16 },
+    /// A new operator, with a fresh stake, in a seat that is vacant or has never been used.
+    AddSeat { validator: ValidatorId, identity: Identity, address: String },
+    /// Its operator leaves. The other seats keep their numbers.
+    VacateSeat { validator: ValidatorId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,10 +51,16 @@ pub enum ChangeError {
     TooMany,
     #[error("a seat's own motion changes its keys once at most, and its address once at most")]
     Repeated,
-    #[error("one motion may give away at most {0} seats, so that a quorum stays")]
+    #[error("a motion that names a release holds no other change")]
+    SwitchNotAlone,
+    #[error("one motion may vacate or give away at most {0} seats, so that a quorum stays")]
     TooManySeats(usize),
     #[error("there is no validator {0} in this network")]
     UnknownValidator(ValidatorId),
+    #[error("seat {0} is occupied, or will be by a motion that has passed")]
+    OccupiedSeat(ValidatorId),
+    #[error("seats are numbered below {MAX_VALIDATORS}; a vacant one can be added again")]
+    SeatNumber,
     #[error("there is no shard {0} in this network")]
     UnknownShard(u16),
     #[error("the new identity of validator {0} is refused: {1}")]
@@ -62,7 +73,9 @@ pub enum ChangeError {
     ProducerKey(u16),
     #[error("the new address of validator {0} is not HOST:PORT in at most 255 ASCII characters")]
     Address(ValidatorId),
-    #[error("a change of the rules must leave the numbers of validators and shards as they are")]
+    #[error(
+        "a change of the rules cannot set the numbers of validators and shards; add or remove them"
+    )]
     FixedRule,
     #[error("shards are numbered below {MAX_SHARDS}; a retired one can be added again")]
     TooManyShards,
@@ -74,6 +87,8 @@ pub enum ChangeError {
     Extension,
     #[error("the new rules are refused: {0}")]
     Rules(RulesError),
+    #[error("with {0} validators the rules would be refused: {1}")]
+    Size(u16, RulesError),
 }
 
 fn is_address(address: &str) -> bool {
@@ -90,26 +105,28 @@ impl Change {
         match self {
             Self::Keys { validator, .. }
             | Self::Address { validator, .. }
-            | Self::Seat { validator, .. } => Some(*validator),
+            | Self::Seat { validator, .. }
+            | Self::AddSeat { validator, .. }
+            | Self::VacateSeat { validator } => Some(*validator),
             _ => None,
         }
     }
 
-    /// The seat whose keys it replaces, and the new ones.
+    /// The seat that it gives new keys, and those keys.
     pub fn new_identity(&self) -> Option<(ValidatorId, &Identity)> {
         match self {
-            Self::Keys { validator, identity } | Self::Seat { validator, identity, .. } => {
-                Some((*validator, identity))
-            }
+            Self::Keys { validator, identity }
+            | Self::Seat { validator, identity, .. }
+            | Self::AddSeat { validator, identity, .. } => Some((*validator, identity)),
             _ => None,
         }
     }
 
     pub fn new_address(&self) -> Option<(ValidatorId, &str)> {
         match self {
-            Self::Address { validator, address } | Self::Seat { validator, address, .. } => {
-                Some((*validator, address))
-            }
+            Self::Address { validator, address }
+            | Self::Seat { validator, address, .. }
+            | Self::AddSeat { validator, address, .. } => Some((*validator, address)),
             _ => None,
         }
     }
@@ -147,14 +164,36 @@ impl Change {
         if let Self::Rules(rules) = self { Some(rules) } else { None }
     }
 
+    /// Whether it brings a new operator.
     pub fn gives_a_seat(&self) -> bool {
-        matches!(self, Self::Seat { .. })
+        matches!(self, Self::Seat { .. } | Self::AddSeat { .. })
     }
 
-    /// Whether it names only what a network with these rules has. A new shard's number also depends
-    /// on the changes before it: see [`Self::follows`].
+    /// The seat whose operator it sends away.
+    pub fn unseats(&self) -> Option<ValidatorId> {
+        self.validator().filter(|_| matches!(self, Self::Seat { .. } | Self::VacateSeat { .. }))
+    }
+
+    /// The seat that it adds or vacates, and whether that is then occupied.
+    pub fn occupancy(&self) -> Option<(ValidatorId, bool)> {
+        match *self {
+            Self::AddSeat { validator, .. } => Some((validator, true)),
+            Self::VacateSeat { validator } => Some((validator, false)),
+            _ => None,
+        }
+    }
+
+    /// Whether blocks are judged otherwise after it: by other rules, or by another set.
+    pub fn alters_rules(&self) -> bool {
+        self.new_rules().is_some() || self.occupancy().is_some()
+    }
+
+    /// Whether it names only what a network with these rules has. The number of a new shard or seat
+    /// also depends on the changes before it: see [`Self::follow`].
     pub fn fits(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
         match (self, self.validator().or(self.stake().map(|stake| stake.validator))) {
+            (Self::AddSeat { validator: MAX_VALIDATORS.., .. }, _) => Err(ChangeError::SeatNumber),
+            (Self::AddSeat { .. }, _) => Ok(()),
             (_, Some(id)) if !seats.contains(id) => Err(ChangeError::UnknownValidator(id)),
             (&Self::Producer { shard, .. } | &Self::RetireShard { shard }, _)
                 if shard >= rules.shards =>
@@ -162,9 +201,6 @@ impl Change {
                 Err(ChangeError::UnknownShard(shard))
             }
             (Self::AddShard { shard: MAX_SHARDS.., .. }, _) => Err(ChangeError::TooManyShards),
-            (Self::Rules(new), _) if new.validators != rules.validators => {
-                Err(ChangeError::FixedRule)
-            }
             (Self::Rules(new), _) => new.validate_v1().map_err(ChangeError::Rules),
             _ => Ok(()),
         }
@@ -176,8 +212,25 @@ impl Change {
             Self::AddShard { shard, .. } if shard > rules.shards => {
                 Err(ChangeError::NextShard(rules.shards))
             }
+            Self::AddSeat { validator, .. } if seats.contains(validator) => {
+                Err(ChangeError::OccupiedSeat(validator))
+            }
             _ => self.fits(rules, seats),
         }
+    }
+
+    /// The rules and seats that these changes lead to, if each can be made in its turn. They take
+    /// effect together, so only the last size has to suit the rules.
+    pub fn follow(
+        changes: &[Self],
+        (mut rules, mut seats): (Rules, Seats),
+    ) -> Result<(Rules, Seats), ChangeError> {
+        for change in changes {
+            change.follows(&rules, &seats)?;
+            (rules, seats) = (rules.after([change]), seats.after([change]));
+        }
+        rules.validate_v1().map_err(|why| ChangeError::Size(rules.validators, why))?;
+        Ok((rules, seats))
     }
 
     /// What a new change must meet, beyond [`Self::fits`]. A client takes the quorum's word for it.
@@ -193,6 +246,7 @@ impl Change {
                 Err(ChangeError::ProducerKey(*shard))
             }
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
+            _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {
                 let stake = self.stake().ok_or(ChangeError::Extension)?;
                 let is_amount = (1..=MAX_AMOUNT).contains(&stake.amount.unsigned_abs());
@@ -216,6 +270,10 @@ impl Change {
             Self::Extension(extension) => (5, 0, extension.0.clone()),
             Self::AddShard { shard, key } => (6, *shard, key.0.to_vec()),
             Self::RetireShard { shard } => (7, *shard, Vec::new()),
+            Self::AddSeat { validator, identity, address } => {
+                (8, *validator, [whole(identity), text(address)].concat())
+            }
+            Self::VacateSeat { validator } => (9, *validator, Vec::new()),
         };
         [&[kind][..], &subject.to_be_bytes(), &content].concat()
     }
@@ -236,7 +294,15 @@ impl Rules {
     /// As they are once these changes have been made, in this order.
     pub fn after<'a>(&self, changes: impl IntoIterator<Item = &'a Change>) -> Self {
         changes.into_iter().fold(self.clone(), |rules, change| match *change {
-            Change::Rules(ref new) => Self { shards: rules.shards, ..*new },
+            Change::Rules(ref new) => {
+                Self { validators: rules.validators, shards: rules.shards, ..*new }
+            }
+            Change::AddSeat { .. } => {
+                Self { validators: rules.validators.saturating_add(1), ..rules }
+            }
+            Change::VacateSeat { .. } => {
+                Self { validators: rules.validators.saturating_sub(1), ..rules }
+            }
             Change::AddShard { shard, .. } => {
                 Self { shards: rules.shards.max(shard.saturating_add(1)), ..rules }
             }
@@ -264,8 +330,10 @@ impl Motion {
 
     /// Whether it changes only its author's keys and address, and so needs no approval.
     pub fn is_own(&self) -> bool {
-        let is_own =
-            |change: &Change| !change.gives_a_seat() && change.validator() == Some(self.validator);
+        let is_own = |change: &Change| {
+            matches!(change, Change::Keys { .. } | Change::Address { .. })
+                && change.validator() == Some(self.validator)
+        };
         !self.changes.is_empty() && self.changes.iter().all(is_own)
     }
 
@@ -283,12 +351,18 @@ impl Motion {
         self.changes.iter().filter_map(Change::new_rules).next_back()
     }
 
+    /// Whether it vacates a seat.
+    pub fn vacates(&self) -> bool {
+        self.changes.iter().any(|change| matches!(change, Change::VacateSeat { .. }))
+    }
+
     /// What each of its new operators must sign, with the address at which it is expected.
     pub fn arrivals(&self) -> impl Iterator<Item = (Arrival, &str)> {
-        self.changes.iter().filter_map(|change| {
-            let Change::Seat { validator, identity, address } = change else { return None };
-            let (validator, signing_key) = (*validator, identity.signing_key);
-            Some((Arrival { validator, motion: self.id(), signing_key }, address.as_str()))
+        let id = LazyCell::new(|| self.id());
+        self.changes.iter().filter(|change| change.gives_a_seat()).filter_map(move |change| {
+            let ((validator, identity), (_, address)) =
+                change.new_identity().zip(change.new_address())?;
+            Some((Arrival { validator, motion: *id, signing_key: identity.signing_key }, address))
         })
     }
 
@@ -301,10 +375,14 @@ impl Motion {
         } else if self.is_own() && rotations.max(self.changes.len() - rotations) > 1 {
             // No one approves it, and every later proof would carry the padding.
             Err(ChangeError::Repeated)
-        } else if self.changes.iter().filter(|change| change.gives_a_seat()).count() > most_seats {
+        } else if self.changes.len() > 1 && Release::named_by(&self.changes).is_some() {
+            Err(ChangeError::SwitchNotAlone)
+        } else if self.changes.iter().filter_map(Change::unseats).count() > most_seats {
             Err(ChangeError::TooManySeats(most_seats))
         } else {
-            self.changes.iter().try_for_each(|change| change.fits(rules, seats))
+            // It may set the stake of a seat that it adds.
+            let seats = seats.after(self.changes.iter().filter(|change| change.gives_a_seat()));
+            self.changes.iter().try_for_each(|change| change.fits(rules, &seats))
         }
     }
 }

@@ -7,7 +7,7 @@ pub use resuming::{KeyRegister, KeyUse, Seating};
 
 use crate::{
     Anchor, Certificate, Change, ChangeError, Digest, ERA_VIEWS, Entry, Genesis, GenesisError,
-    HexBytes, Identity, Motion, Petition, Rules, Seats, Secret, Signature, Signed, Signers,
+    HexBytes, Identity, Member, Motion, Petition, Rules, Seats, Secret, Signature, Signed, Signers,
     Statement, ValidatorId, bls, keys::signed_bytes,
 };
 use blst::{MultiPoint, blst_p2_affine, min_sig};
@@ -57,6 +57,7 @@ pub struct Committee {
     producer_keys: Vec<VerifyingKey>,
     /// Both of those, as the other Ed25519 library takes them.
     dalek_keys: HashMap<VerifyingKey, ed25519::PublicKey>,
+    /// By seat. A vacant one has the point at infinity, which adds nothing to a sum.
     voting_keys: Vec<min_sig::PublicKey>,
     voting_key_sum: min_sig::AggregatePublicKey,
 }
@@ -95,6 +96,11 @@ pub fn is_signed_by<T: Statement>(
 fn decode_key(bytes: &HexBytes<32>) -> Option<(VerifyingKey, ed25519::PublicKey)> {
     let key = VerifyingKey::decode(bytes.0.to_vec()).expect("any 32 bytes decode");
     Some((key, ed25519::PublicKey::decode(bytes.0.to_vec()).ok()?))
+}
+
+fn vacant_key() -> VerifyingKey {
+    let bytes = Member::vacant().identity.signing_key;
+    VerifyingKey::decode(bytes.0.to_vec()).expect("any 32 bytes decode")
 }
 
 fn used_keys((validator, identity): (ValidatorId, &Identity)) -> [(Digest, ValidatorId); 4] {
@@ -141,48 +147,58 @@ impl Committee {
     /// Checks all but what is slow: see [`Genesis::check_keys`].
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         genesis.validate()?;
-        Self::decode(genesis)
+        Self::decode(Seats::full(genesis.rules.validators), genesis)
     }
 
-    fn decode(genesis: Genesis) -> Result<Self, GenesisError> {
+    fn decode(seats: Seats, genesis: Genesis) -> Result<Self, GenesisError> {
         let mut dalek_keys = HashMap::new();
         let mut decode = |owner, (index, bytes): (usize, &HexBytes<32>)| {
             let (key, point) = decode_key(bytes).ok_or(GenesisError::Key(owner, index))?;
             dalek_keys.insert(key.clone(), point);
             Ok(key)
         };
-        let identities = || genesis.validators.iter().map(|member| &member.identity);
-        let signing_keys = identities().map(|identity| &identity.signing_key).enumerate();
-        let signing_keys = signing_keys.map(|key| decode("validator", key));
-        let signing_keys = signing_keys.collect::<Result<_, GenesisError>>()?;
+        let identities =
+            || seats.ids().map(|seat| (seat, &genesis.validators[usize::from(seat)].identity));
+        let mut signing_keys = vec![vacant_key(); seats.id_space()];
+        let mut voting_keys = vec![min_sig::PublicKey::default(); seats.id_space()];
+        for (seat, identity) in identities() {
+            let index = usize::from(seat);
+            signing_keys[index] = decode("validator", (index, &identity.signing_key))?;
+            voting_keys[index] = min_sig::PublicKey::uncompress(&identity.voting_key.0)
+                .map_err(|_| GenesisError::Key("validator", index))?;
+        }
         let producer_keys = genesis.producers.iter().enumerate().map(|key| decode("shard", key));
         let producer_keys = producer_keys.collect::<Result<_, GenesisError>>()?;
-        let voting_keys = identities().enumerate().map(|(index, identity)| {
-            min_sig::PublicKey::uncompress(&identity.voting_key.0)
-                .map_err(|_| GenesisError::Key("validator", index))
-        });
-        let voting_keys: Vec<_> = voting_keys.collect::<Result<_, _>>()?;
+        let voting_key_sum = sum(seats.ids().map(|seat| voting_keys[usize::from(seat)]));
         Ok(Self {
             histories: genesis.histories(),
             era: 0,
-            seats: Seats::full(genesis.rules.validators),
             former_addresses: vec![Vec::new(); genesis.validators.len()],
-            used_keys: (0..).zip(identities()).flat_map(used_keys).collect(),
+            used_keys: identities().flat_map(used_keys).collect(),
             register: None,
             signing_keys,
             producer_keys,
             dalek_keys,
-            voting_key_sum: sum(voting_keys.iter().copied()).expect("at least four validators"),
+            voting_key_sum: voting_key_sum.expect("at least four validators"),
             voting_keys,
+            seats,
             genesis,
         })
     }
 
     /// Where a validator may be, oldest first. It can have given a wrong address, or not have moved yet.
     pub fn addresses(&self, validator: ValidatorId) -> impl Iterator<Item = &str> {
-        let seat = usize::from(validator);
-        let present = &self.genesis.validators[seat].address;
-        self.former_addresses[seat].iter().chain([present]).map(String::as_str)
+        let former = self.former_addresses.get(usize::from(validator)).into_iter().flatten();
+        former.chain(self.member(validator).map(|member| &member.address)).map(String::as_str)
+    }
+
+    /// `None` unless the seat is occupied.
+    pub fn member(&self, validator: ValidatorId) -> Option<&Member> {
+        self.seats.contains(validator).then(|| &self.genesis.validators[usize::from(validator)])
+    }
+
+    fn signing_key(&self, validator: ValidatorId) -> Option<&VerifyingKey> {
+        self.seats.contains(validator).then(|| &self.signing_keys[usize::from(validator)])
     }
 
     pub fn era(&self) -> u64 {
@@ -201,7 +217,8 @@ impl Committee {
         }
     }
 
-    /// With every change so far made to it. After the first era its own id means nothing.
+    /// With every change so far made to it, and [`Member::vacant`] in each vacant seat. After the
+    /// first era its own id means nothing.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
     }
@@ -268,8 +285,7 @@ impl Committee {
         validator: ValidatorId,
         signed: &Signed<T>,
     ) -> Result<Claim<'_>, SignatureError> {
-        let key = self.signing_keys.get(usize::from(validator));
-        let key = key.ok_or(SignatureError::UnknownValidator(validator))?;
+        let key = self.signing_key(validator).ok_or(SignatureError::UnknownValidator(validator))?;
         Ok(self.claim(key, signed, SignatureError::NotValidator(validator)))
     }
 
@@ -304,8 +320,7 @@ impl Committee {
         signed: &Signed<T>,
     ) -> bool {
         let message = signed_bytes(self.history(), &signed.message);
-        let key = self.signing_keys.get(usize::from(validator));
-        key.is_some_and(|key| {
+        self.signing_key(validator).is_some_and(|key| {
             key.verify(T::NAMESPACE, &message, &decode_signature(&signed.signature))
         })
     }
@@ -377,15 +392,13 @@ impl Committee {
     /// Sums whichever is fewer: the signers' keys, or the others' keys to take from the total.
     fn aggregate_key(&self, signers: &Signers) -> Option<min_sig::PublicKey> {
         let keys = |signed| {
-            let indexed = self.voting_keys.iter().zip(0..);
-            indexed
-                .filter(move |&(_, index)| signers.contains(index) == signed)
-                .map(|(key, _)| *key)
+            let seats = self.seats.ids().filter(move |&seat| signers.contains(seat) == signed);
+            seats.map(|seat| self.voting_keys[usize::from(seat)])
         };
         if signers.as_bytes().len() > Signers::MAX_BYTES || keys(true).count() != signers.count() {
             return None;
         }
-        if signers.count() * 2 <= self.voting_keys.len() {
+        if signers.count() * 2 <= self.seats.count() {
             return Some(sum(keys(true))?.to_public_key());
         }
         let mut key = self.voting_key_sum;

@@ -16,6 +16,21 @@ pub struct Member {
     pub identity: Identity,
 }
 
+impl Member {
+    /// What a committee lists in a vacant seat. No one knows a secret for these keys, whereas anyone
+    /// can sign for a key of zeros. No genesis file or change can hold them.
+    pub fn vacant() -> Self {
+        let identity = Identity {
+            signing_key: HexBytes([u8::MAX; _]),
+            voting_key: HexBytes([u8::MAX; _]),
+            link_key: HexBytes([u8::MAX; _]),
+            draw_key: HexBytes([u8::MAX; _]),
+            possession: HexBytes([u8::MAX; _]),
+        };
+        Self { address: String::new(), identity }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {

@@ -3,7 +3,7 @@
 use super::Outcome;
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    Change, Digest, Handover, HexBytes, Motion, Rules, StakeChange, Tenure, ValidatorId,
+    Change, Digest, Handover, HexBytes, Motion, Release, Rules, StakeChange, Tenure, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -131,7 +131,7 @@ impl MotionEntry {
             stage: Stage::Open {
                 approvals: open.approvals.iter().collect(),
                 expires_us: open.expires_us,
-                awaited: open.awaited(ledger.rules()).map(|(it, _)| it.validator).collect(),
+                awaited: open.awaited().map(|(it, _)| it.validator).collect(),
                 novices: ledger.novices_awaited_by(open),
             },
         }))
@@ -217,6 +217,11 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             "seat {validator} goes to a new operator with a fresh stake: key {} at {address}",
             identity.signing_key
         ),
+        Change::AddSeat { validator, identity, address } => format!(
+            "seat {validator} is added, for a new operator with a fresh stake: key {} at {address}",
+            identity.signing_key
+        ),
+        Change::VacateSeat { validator } => format!("seat {validator} is vacated"),
         Change::Producer { shard, key } => format!("shard {shard}'s producer gets the key {key}"),
         Change::AddShard { shard, key } => {
             format!("shard {shard} opens, for the producer with the key {key}")
@@ -228,7 +233,12 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
                     (if amount < 0 { "falls" } else { "rises" }, amount.unsigned_abs());
                 format!("validator {validator}'s stake {way} by {amount} (revision {revision})")
             }
-            None => "a change that only a later protocol knows".into(),
+            None => match Release::named_by(std::slice::from_ref(change)) {
+                Some(Release { protocol, messages }) => format!(
+                    "the network switches to the release with protocol {protocol} and messages version {messages}"
+                ),
+                None => "a change that only a later protocol knows".into(),
+            },
         },
         Change::Rules(_) => {
             let pairs = rule_values(before).into_iter().zip(rule_values(&before.after([change])));

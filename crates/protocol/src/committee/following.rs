@@ -1,7 +1,7 @@
 //! How a committee becomes the next era's. A long line of handovers is checked on several cores.
 
-use super::{Committee, decode_key, used_keys};
-use crate::{Change, Handover, ProofError, Rules, bls};
+use super::{Committee, decode_key, used_keys, vacant_key};
+use crate::{Change, Handover, Member, ProofError, ValidatorId, bls};
 use blst::min_sig::{AggregatePublicKey, PublicKey};
 use commonware_cryptography::ed25519;
 use commonware_cryptography_curve25519::signing::VerifyingKey;
@@ -126,28 +126,32 @@ impl Committee {
         if handover.era() != this.era {
             return Err(ProofError::Era { found: handover.era(), known: this.era });
         }
-        let make = |rules: Rules, change: &Change| {
-            change.follows(&rules, &this.seats).map(|()| rules.after([change]))
-        };
-        let fit = handover.changes.iter().try_fold(this.rules().clone(), make).is_ok();
+        let fit =
+            Change::follow(&handover.changes, (this.rules().clone(), this.seats.clone())).is_ok();
         let keys = keys.filter(|_| fit).ok_or(ProofError::Changes(this.era))?;
         Arc::make_mut(this).hand_over(&handover.changes, keys);
         Ok(())
     }
 
     fn hand_over(&mut self, changes: &[Change], keys: &NewKeys) {
+        self.seats = self.seats.after(changes);
+        let id_space = self.seats.id_space();
+        self.genesis.validators.resize_with(id_space, Member::vacant);
+        self.former_addresses.resize_with(id_space, Vec::new);
+        self.signing_keys.resize_with(id_space, vacant_key);
+        self.voting_keys.resize_with(id_space, PublicKey::default);
         self.dalek_keys.extend(keys.signing.iter().cloned());
         let mut signing = keys.signing.iter().map(|(key, _)| key.clone());
         let mut voting = keys.voting.iter();
         for change in changes {
             if let Some((validator, identity)) = change.new_identity() {
-                let (index, new) = (usize::from(validator), voting.next().expect("it was decoded"));
+                let index = usize::from(validator);
                 self.used_keys.extend(used_keys((validator, identity)));
                 self.genesis.validators[index].identity = identity.clone();
                 self.signing_keys[index] = signing.next().expect("it was decoded");
-                let old = std::mem::replace(&mut self.voting_keys[index], *new);
-                self.voting_key_sum.add_aggregate(&AggregatePublicKey::from_public_key(new));
-                self.voting_key_sum.sub_aggregate(&AggregatePublicKey::from_public_key(&old));
+                self.replace_voting_key(index, *voting.next().expect("it was decoded"));
+            } else if let Change::VacateSeat { validator } = *change {
+                self.vacate(validator);
             } else if let Some((shard, key)) = change.new_producer() {
                 put(&mut self.genesis.producers, shard, key);
                 put(&mut self.producer_keys, shard, signing.next().expect("it was decoded"));
@@ -161,6 +165,20 @@ impl Committee {
             self.dalek_keys.retain(|key, _| present.contains(key));
         }
         self.era += 1;
+    }
+
+    fn replace_voting_key(&mut self, index: usize, new: PublicKey) {
+        let old = std::mem::replace(&mut self.voting_keys[index], new);
+        self.voting_key_sum.add_aggregate(&AggregatePublicKey::from_public_key(&new));
+        self.voting_key_sum.sub_aggregate(&AggregatePublicKey::from_public_key(&old));
+    }
+
+    fn vacate(&mut self, validator: ValidatorId) {
+        let index = usize::from(validator);
+        self.genesis.validators[index] = Member::vacant();
+        self.former_addresses[index].clear();
+        self.signing_keys[index] = vacant_key();
+        self.replace_voting_key(index, PublicKey::default());
     }
 
     fn note_address(&mut self, change: &Change) {

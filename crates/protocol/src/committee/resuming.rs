@@ -1,7 +1,7 @@
 //! A committee whose past is on a disk: it is picked up in any era, and keeps no old keys in memory.
 
 use super::Committee;
-use crate::{Digest, Genesis, HexBytes, Member, Rules, ValidatorId};
+use crate::{Digest, Genesis, HexBytes, Member, Rules, Seats, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{fmt::Debug, sync::Arc};
 
@@ -50,9 +50,13 @@ impl Committee {
     /// This network's committee with that seating. `None` if one of its keys is not a key.
     pub fn resume(&self, seating: Seating, register: Arc<dyn KeyRegister>) -> Option<Self> {
         let Seating { era, rules, validators, former_addresses, producers } = seating;
+        let vacant = Member::vacant();
+        let seats =
+            Seats::among(validators.len() as u16, |seat| validators[usize::from(seat)] != vacant);
         let genesis = Genesis { rules, validators, producers, ..self.genesis.clone() };
         let histories = self.histories.clone();
-        let mut resumed = Self { histories, era, former_addresses, ..Self::decode(genesis).ok()? };
+        let mut resumed =
+            Self { histories, era, former_addresses, ..Self::decode(seats, genesis).ok()? };
         resumed.rest_on(register);
         Some(resumed)
     }

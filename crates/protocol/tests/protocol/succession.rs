@@ -249,8 +249,9 @@ fn a_long_line_is_followed_exactly_to_its_first_false_handover() {
 #[test]
 fn a_quorum_cannot_end_an_era_with_no_changes_or_with_those_that_do_not_fit() {
     let address = Change::Address { validator: 4, address: "a:1".into() };
-    let rules = Change::Rules(Rules { validators: 5, ..new_rules() });
-    for changes in [vec![], vec![address], vec![rules]] {
+    let rules = Change::Rules(Rules { validators: 5, checkers: 4, ..new_rules() });
+    let too_few = Change::VacateSeat { validator: 3 };
+    for changes in [vec![], vec![address], vec![rules], vec![too_few]] {
         assert_eq!(succession(&[]).extend(&[end_of(0, changes)]), Err(ProofError::Changes(0)));
     }
 }
@@ -333,7 +334,8 @@ fn a_motion_is_refused_for_any_change_that_could_harm_the_network() {
         (vec![moved("a\n:1")], ChangeError::Address(2)),
         (vec![Change::Producer { shard: 0, key: HexBytes([0; 32]) }], ChangeError::ProducerKey(0)),
         (vec![Change::Producer { shard: 2, key: HexBytes([0; 32]) }], ChangeError::UnknownShard(2)),
-        (vec![Change::Rules(Rules { validators: 5, ..new_rules() })], ChangeError::FixedRule),
+        (vec![seat(0), Change::VacateSeat { validator: 3 }], ChangeError::TooManySeats(1)),
+        (vec![Change::VacateSeat { validator: 4 }], ChangeError::UnknownValidator(4)),
         (vec![Change::AddShard { shard: 2, key: HexBytes([0; 32]) }], ChangeError::ProducerKey(2)),
         (vec![StakeChange { validator: 1, revision: 0, amount: 0 }.into()], ChangeError::Amount(1)),
         (
