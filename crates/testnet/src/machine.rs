@@ -1,23 +1,27 @@
 //! A test validator's hardware: a workload, slowed by burning more real CPU.
 
+mod ballast;
 mod executions;
 mod hardware;
 mod load;
+#[cfg(test)]
+mod tests;
 
+pub use ballast::Sizing;
 pub use executions::{ExecutionLog, Executions};
 pub use hardware::{Corruption, Hardware, TEST_SHARD};
 pub use load::Load;
 
-use lattice_execution::{CHUNKS, CpuShare, Executor, LocalError};
+use ballast::Ballast;
+use lattice_execution::{CpuShare, Executor, LocalError};
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
 
 /// The median machine takes this many steps for each one that a block needs, which leaves room for
 /// machines that are this many times faster.
 const MEDIAN_STEPS: u32 = 32;
-/// The median machine's time for the test block, and about its time for a probe.
+/// The median machine's time for the test block.
 pub const TEST_BLOCK: Duration = Duration::from_millis(15);
-const PROBE: Duration = Duration::from_micros(600);
 
 /// Tells the time since the scenario's start.
 pub trait Clock: Fn() -> Duration + Clone + Send + 'static {}
@@ -27,8 +31,7 @@ impl<T: Fn() -> Duration + Clone + Send + 'static> Clock for T {}
 pub struct Machine<L: Load, C> {
     load: L,
     hardware: Hardware<C>,
-    /// Takes the extra steps.
-    ballast: L::Run,
+    ballast: Ballast<L>,
     test_block: Block,
     share: CpuShare,
     probe_calls: usize,
@@ -43,11 +46,11 @@ pub struct Run<R> {
 
 impl<L: Load, C: Clock> Machine<L, C> {
     pub fn new(hardware: Hardware<C>, share: CpuShare) -> Self {
-        let (load, ballast) = Default::default();
+        let (load, ballast) = (L::default(), Ballast::new(share));
         // The workload's own test block would take a slowed machine at a low share far too long.
-        let probes = share.cpu_time(TEST_BLOCK / MEDIAN_STEPS).div_duration_f64(PROBE);
-        let (steps, salt) = (probes * CHUNKS as f64 * L::PROBE_STEPS as f64, HexBytes([0; 32]));
-        let units = L::units_for(steps as u64, &salt).max(1);
+        let steps = ballast::timed_steps::<L>(share.cpu_time(TEST_BLOCK / MEDIAN_STEPS));
+        let salt = HexBytes([0; 32]);
+        let units = L::units_for(steps, &salt).max(1);
         let block = Block { shard: TEST_SHARD, slot: 0, units, salt, result: salt };
         let test_block = Block { result: load::result::<L>(&block), ..block };
         Self { load, hardware, ballast, test_block, share, probe_calls: 0, probe_slowness: 1.0 }
@@ -65,11 +68,12 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
 
     fn advance(&mut self, run: &mut Self::Run, units: u64) -> Result<(), LocalError> {
         let multiplier = f64::from(MEDIAN_STEPS) * self.hardware.slowness() * run.bias;
-        let fuel_before = self.fuel(run);
-        self.load.advance(&mut run.run, units)?;
-        let steps = self.fuel(run).zip(fuel_before).map_or(units, |(after, before)| after - before);
-        L::take_steps(&mut self.ballast, (steps as f64 * (multiplier - 1.0)) as u64);
-        Ok(())
+        let (load, run) = (&mut self.load, &mut run.run);
+        self.ballast.multiply(multiplier, || {
+            let fuel_before = load.fuel(run);
+            load.advance(run, units)?;
+            Ok(load.fuel(run).zip(fuel_before).map_or(units, |(after, before)| after - before))
+        })
     }
 
     fn fuel(&self, run: &Self::Run) -> Option<u64> {
@@ -90,38 +94,6 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
             self.probe_slowness = self.hardware.draw_probe_slowness();
         }
         self.probe_calls += 1;
-        L::take_steps(&mut self.ballast, (L::PROBE_STEPS as f64 * self.probe_slowness) as u64);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{
-        plan::Plan,
-        scenario::{Scenario, WorkloadName},
-    };
-    use lattice_execution::{Maze, Workload};
-
-    fn every_machine_gives_the_result_of<L: Load>(workload: WorkloadName) {
-        let text = "[network]\nvalidators = 40\nshards = 2\ncheckers = 8";
-        let plan = Plan::new(Scenario::parse(text).unwrap());
-        let salt = HexBytes([3; 32]);
-        let block = Block { shard: 1, slot: 0, units: 500, salt, result: salt };
-        for validator in 0..40 {
-            let hardware = Hardware::new(&plan, validator, || Duration::ZERO);
-            let mut machine = Machine::<L, _>::new(hardware, CpuShare::FULL);
-            let mut run = machine.begin(&block).unwrap();
-            machine.advance(&mut run, 200).unwrap();
-            machine.probe();
-            machine.advance(&mut run, 300).unwrap();
-            assert_eq!(machine.result(&run), workload.result(&block));
-        }
-    }
-
-    #[test]
-    fn every_machine_gives_the_same_result() {
-        every_machine_gives_the_result_of::<Workload>(WorkloadName::Chain);
-        every_machine_gives_the_result_of::<Maze>(WorkloadName::Memory);
+        self.ballast.probe(self.probe_slowness);
     }
 }

@@ -1,12 +1,15 @@
 //! The workloads that a test machine can run, and slow down by taking more steps of the same kind.
 
+use super::Sizing;
 use crate::scenario::WorkloadName;
-use lattice_execution::{Chain, CpuShare, Executor, Maze, Speed, Walk, Workload, probe_ns};
+use lattice_execution::{Chain, CpuShare, Executor, Maze, Walk, Workload};
 use lattice_protocol::{Block, HexBytes};
 
 pub trait Load: Executor<Run: Default + Send> + Default {
     /// The steps in one call of [`Executor::probe`].
     const PROBE_STEPS: u64;
+    /// What a step is made to take on a lane with part of a core. It is about a server's time.
+    const STEP_NS: f64;
 
     fn take_steps(run: &mut Self::Run, steps: u64);
 
@@ -16,6 +19,7 @@ pub trait Load: Executor<Run: Default + Send> + Default {
 
 impl Load for Workload {
     const PROBE_STEPS: u64 = Self::PROBE_UNITS;
+    const STEP_NS: f64 = 2.5;
 
     fn take_steps(run: &mut Chain, steps: u64) {
         run.advance(steps);
@@ -28,6 +32,7 @@ impl Load for Workload {
 
 impl Load for Maze {
     const PROBE_STEPS: u64 = Self::PROBE_READS;
+    const STEP_NS: f64 = 125.0;
 
     fn take_steps(run: &mut Walk, steps: u64) {
         run.read(steps);
@@ -38,11 +43,6 @@ impl Load for Maze {
     }
 }
 
-fn speed<L: Load>() -> Speed {
-    let mut run = L::Run::default();
-    Speed::of(32 * L::PROBE_STEPS, |steps| L::take_steps(&mut run, steps))
-}
-
 pub(super) fn result<L: Load>(block: &Block) -> HexBytes<32> {
     let mut load = L::default();
     let mut run = load.begin(block).expect("test workloads cannot fail");
@@ -51,20 +51,10 @@ pub(super) fn result<L: Load>(block: &Block) -> HexBytes<32> {
 }
 
 impl WorkloadName {
-    /// The steps of a block that takes a second on the median test machine, as this host runs it.
-    pub fn steps_per_s(self, share: CpuShare) -> u64 {
-        let speed = match self {
-            Self::Chain => speed::<Workload>(),
-            Self::Memory => speed::<Maze>(),
-        };
-        speed.units(share.cpu_time(std::time::Duration::from_secs(1)) / super::MEDIAN_STEPS)
-    }
-
-    /// The median test machine's probe on this host.
-    pub fn probe_ns(self, share: CpuShare) -> u32 {
+    pub fn sizing(self, share: CpuShare) -> Sizing {
         match self {
-            Self::Chain => probe_ns(Workload, share),
-            Self::Memory => probe_ns(Maze::default(), share),
+            Self::Chain => Sizing::of::<Workload>(share),
+            Self::Memory => Sizing::of::<Maze>(share),
         }
     }
 

@@ -33,13 +33,13 @@ fn boot() -> std::io::Result<String> {
 
 impl Session {
     pub fn new(setup: Digest, share: CpuShare, scenario: &Scenario) -> Self {
-        let workload = scenario.traffic.workload;
+        let sizing = scenario.traffic.workload.sizing(share);
         Self {
             id: rand::random(),
             setup,
             cpu_share: share.get(),
-            units_per_s: workload.steps_per_s(share),
-            reference_probe_ns: scenario.pin_reference.then(|| workload.probe_ns(share)),
+            units_per_s: sizing.steps_per_s,
+            reference_probe_ns: scenario.pin_reference.then_some(sizing.probe_ns),
         }
     }
 
