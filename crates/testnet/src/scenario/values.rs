@@ -68,6 +68,10 @@ pub fn slowdown<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 1.0..=4.0)
 }
 
+pub fn core_share<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
+    within(input, 0.1..=1.0)
+}
+
 pub fn log_sd<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     within(input, 0.0..=2.0)
 }
