@@ -2,7 +2,7 @@
 
 use crate::{
     CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, Runner, Stopwatch,
-    Turn, Untimed, check_cpu_clocks,
+    Turn, Untimed, check_cpu_clocks, timetable::Timetable,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
@@ -130,9 +130,10 @@ fn drive(
     outputs: &Sender<Output>,
     stats: &LaneStats,
 ) {
-    let mut idle = true;
+    let (mut idle, mut timetable) = (true, Timetable::new(Instant::now()));
     while let Some(news) = mailbox.0.take(index, idle) {
-        if let Some(agenda) = news {
+        if let Some((agenda, posted)) = news {
+            timetable.note_agenda(posted);
             lane.observe(agenda);
         }
         let start = Instant::now();
@@ -142,7 +143,8 @@ fn drive(
         stats.publish(index, figures);
         idle = turn.is_none();
         let Some(turn) = turn else { continue };
-        thread::sleep(Duration::from_micros(turn.hold_us).saturating_sub(start.elapsed()));
+        let end = timetable.book(start, Duration::from_micros(turn.hold_us));
+        thread::sleep(end.saturating_duration_since(Instant::now()));
         if turn.output.is_some_and(|output| outputs.blocking_send(output).is_err()) {
             return;
         }
@@ -156,8 +158,8 @@ struct Mailbox {
 }
 
 struct Post {
-    /// A copy for each lane.
-    agendas: Vec<Option<Agenda>>,
+    /// A copy for each lane, with the time at which it was posted.
+    agendas: Vec<Option<(Agenda, Instant)>>,
     closed: bool,
 }
 
@@ -177,7 +179,7 @@ impl Mailbox {
     }
 
     /// `None` once closed.
-    fn take(&self, lane: usize, wait: bool) -> Option<Option<Agenda>> {
+    fn take(&self, lane: usize, wait: bool) -> Option<Option<(Agenda, Instant)>> {
         let empty = |post: &mut Post| wait && post.agendas[lane].is_none() && !post.closed;
         let post = self.changed.wait_while(self.lock(), empty);
         let mut post = post.expect("nothing panics under this lock");
@@ -205,7 +207,8 @@ impl Worker for Handle {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         let agenda = Some(planner.agenda(ledger, self.me));
         if agenda != self.latest {
-            self.mailbox.0.change(|post| post.agendas.fill(agenda.clone()));
+            let posted = agenda.clone().zip(Some(Instant::now()));
+            self.mailbox.0.change(|post| post.agendas.fill(posted));
             self.latest = agenda;
         }
     }
