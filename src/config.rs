@@ -55,6 +55,9 @@ struct Choices {
     /// Start with a key that is not in the genesis, and wait until validators give it a seat
     #[arg(long)]
     join: bool,
+    /// Propose and approve whatever makes the validators, stakes and shards match this JSON file
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
     /// How logs are written to standard error [default: text]
     #[arg(long, value_name = "FORMAT", ignore_case = true)]
     #[serde(alias = "log-format", deserialize_with = "log_format")]
@@ -83,6 +86,7 @@ pub struct Config {
     pub api: SocketAddr,
     pub lanes: LaneCount,
     pub join: bool,
+    pub roster: Option<PathBuf>,
     pub adopt: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
@@ -107,6 +111,7 @@ impl Config {
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             join: flags.join || file.join,
+            roster: flags.roster.or(file.roster.map(|at| home.join(at))),
             adopt,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
@@ -128,7 +133,9 @@ impl Config {
             ("log_format", format.get_name().into()),
             ("log_level", self.log_level.as_str().to_ascii_lowercase()),
         ];
-        let settings = settings.into_iter().map(|(key, value)| (key.into(), value.into()));
+        let roster = self.roster.as_deref().map(absolute).transpose()?.map(|at| ("roster", at));
+        let settings =
+            settings.into_iter().chain(roster).map(|(key, value)| (key.into(), value.into()));
         let settings = settings.chain(self.join.then(|| ("join".into(), true.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }

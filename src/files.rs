@@ -34,7 +34,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> anyhow::Result
 }
 
 /// The parser says only "expected value" of a comment or a NaN.
-fn json_error(error: serde_json::Error) -> anyhow::Error {
+pub fn json_error(error: serde_json::Error) -> anyhow::Error {
     if error.is_data() { error.into() } else { anyhow!("it is not plain JSON: {error}") }
 }
 

@@ -4,6 +4,7 @@ use crate::{
     exit::{UNAVAILABLE, Unavailable},
     genesis,
     keyring::KeyFiles,
+    roster::Watcher,
     signing_record,
     upgrade::{self, Upgrade},
     worker::{self, Placement},
@@ -36,6 +37,7 @@ Examples:
   lattice node --key alice.key --listen 0.0.0.0:7600
   lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
   lattice node --key erin.key --join --listen 0.0.0.0:7600
+  lattice node --key alice.key --roster /var/lib/chain/roster.json
   lattice node --key alice.key --previous /opt/lattice-0.4.0/lattice
   lattice node --key alice.key --print-config > node.toml
 
@@ -86,7 +88,7 @@ pub fn run<E: Executor>(
         withdrawal = Some(upgrade.withdraw_signal());
     }
     let (record, secret, listen) = prepare(process.is_some())?;
-    let Some(process) = process else {
+    let Some(mut process) = process else {
         write!(io::stdout(), "{}", config.to_toml(listen, &record)?)?;
         return Ok(ExitCode::SUCCESS);
     };
@@ -94,6 +96,10 @@ pub fn run<E: Executor>(
     let (lanes, cores) = (config.lanes.get(), std::thread::available_parallelism()?.get());
     if lanes > cores {
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
+    }
+    if let Some(file) = &config.roster {
+        let watcher = Watcher::new(file.clone(), KeyFiles::beside(&config.key));
+        process.on_start = Some(Box::new(|node| watcher.spawn(node)));
     }
     let build = async || {
         withdrawal.map(tokio::spawn);

@@ -6,6 +6,7 @@ use crate::{
 };
 use lattice_api::client::ClientError;
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
+use lattice_node::RosterState;
 use lattice_node::Wait;
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
@@ -159,6 +160,11 @@ impl fmt::Display for Overview {
         writeln!(f, "network    {name:?} {network}")?;
         let Status { era, pending_motions, .. } = &self.status;
         writeln!(f, "changes    era {era}, {pending_motions} pending")?;
+        if let Some(state @ (RosterState::Matched | RosterState::Pending { .. })) =
+            &self.status.roster
+        {
+            writeln!(f, "roster     {state}")?;
+        }
         self.switch.iter().try_for_each(|switch| writeln!(f, "switch     {switch}"))?;
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;

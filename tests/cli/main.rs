@@ -17,6 +17,7 @@ mod repairs;
 mod reset;
 mod resizing;
 mod restores;
+mod roster;
 mod setup;
 mod verifiers;
 mod walkthrough;

@@ -267,6 +267,7 @@ impl Shared {
             warnings: Vec::new(),
             wait: self.node.wait(),
             departure: self.node.departure(),
+            roster: self.node.roster(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
             overload: overload::describe(

@@ -102,7 +102,7 @@ impl Ledger {
         }
         for &validator in closed.sample(rules) {
             let service = &mut self.roster.get_mut(validator).service;
-            if closed.logged_us > service.since_us {
+            if closed.logged_us > service.since_us && closed.has_say(validator) {
                 service.silent += u64::from(!closed.has_answered(validator));
                 let is_missed = is_accepted && !has_run(closed, validator);
                 service.misses = service.misses.saturating_add(is_missed.into());

@@ -1,7 +1,7 @@
 //! What other threads can see of a node, and ask of it.
 
 use crate::{
-    Departure, Fork, Outdated, Wait,
+    Departure, Fork, Outdated, RosterState, Wait,
     chain::Stakes,
     horizon::Horizon,
     petitions,
@@ -127,6 +127,7 @@ pub(crate) struct Published {
     pub outdated: Option<Outdated>,
     /// From a client, until the node's next tick.
     pub testimony: Option<crate::courier::Testimony>,
+    roster: Option<RosterState>,
     roll_call_until: Option<Instant>,
     attendance: Option<Attendance>,
 }
@@ -167,6 +168,7 @@ impl Handle {
             fork: None,
             outdated: None,
             testimony: None,
+            roster: None,
             roll_call_until: None,
             attendance: None,
         };
@@ -255,6 +257,15 @@ impl Handle {
 
     pub fn outdated(&self) -> Option<Outdated> {
         self.published().outdated
+    }
+
+    /// `None` unless the node follows a roster file.
+    pub fn roster(&self) -> Option<RosterState> {
+        self.published().roster.clone()
+    }
+
+    pub fn show_roster(&self, state: RosterState) {
+        self.published().roster = Some(state);
     }
 
     /// Has the node find out who is up, for the next few seconds. `None` until it has begun.

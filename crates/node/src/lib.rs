@@ -29,6 +29,7 @@ mod petitions;
 mod reception;
 mod record;
 mod released_votes;
+mod roster_state;
 mod seat;
 mod slack;
 #[cfg(test)]
@@ -51,5 +52,6 @@ pub use memory::{
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::Outdated;
+pub use roster_state::RosterState;
 pub use seat::{Keyring, find_seat, stored_succession};
 pub use wait::Wait;

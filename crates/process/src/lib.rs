@@ -10,7 +10,7 @@ pub use tracing::Level;
 
 use anyhow::Context;
 use lattice_execution::LaneStats;
-use lattice_node::Setup;
+use lattice_node::{Handle, Setup};
 use std::{
     io,
     net::{SocketAddr, TcpListener},
@@ -27,13 +27,15 @@ pub struct Process {
     stop: oneshot::Receiver<&'static str>,
     /// The last height that the previous release showed, if this process ran that until the switch.
     pub taken_over_at: Option<u64>,
+    /// Starts whatever else needs the node.
+    pub on_start: Option<Box<dyn FnOnce(Handle) -> io::Result<()>>>,
 }
 
 impl Process {
     /// From now on, signals and panics end it as they do a running validator's.
     pub fn begin() -> io::Result<Self> {
         ending::exit_on_panic();
-        Ok(Self { stop: ending::watch_signals()?, taken_over_at: None })
+        Ok(Self { stop: ending::watch_signals()?, taken_over_at: None, on_start: None })
     }
 
     /// For what comes before the validator. `None` after SIGTERM or SIGINT.
@@ -82,6 +84,7 @@ impl Process {
                 node.take_over();
             }
             let (validator, network) = (handle.validator(), *handle.committee().id());
+            self.on_start.map_or(Ok(()), |start| start(handle.clone()))?;
             spawn_http(listener, lattice_api::router(handle, lane, logs::dropped_lines, lattice_pages::routes()))?;
             tracing::info!(validator, %network, %api, "started");
             let signal = tokio::select! {

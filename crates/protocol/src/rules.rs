@@ -1,6 +1,6 @@
 //! The parameters that the genesis sets, and a quorum can change. All times are median-checker time, in microseconds.
 
-use crate::{MAX_VALIDATORS, Seats};
+use crate::{MAX_VALIDATORS, MIN_VALIDATORS, Seats};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -222,7 +222,10 @@ impl Rules {
     pub fn validate_v1(&self) -> Result<(), RulesError> {
         let seats = u32::from(self.backers) + u32::from(self.checkers);
         first_unmet(&[
-            ((4..=MAX_VALIDATORS).contains(&self.validators), "validators must be from 4 to 2000"),
+            (
+                (MIN_VALIDATORS..=MAX_VALIDATORS).contains(&self.validators),
+                "validators must be from 4 to 2000",
+            ),
             ((1..=MAX_SHARDS).contains(&self.shards), "shards must be from 1 to 1024"),
             (self.backers >= 1 && self.checkers >= 1, "backers and checkers must be at least 1"),
             (seats <= self.validators.into(), "backers + checkers must not exceed validators"),

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 /// Seats are numbered below this, the vacant ones too.
 pub const MAX_VALIDATORS: u16 = 2000;
+/// The fewest of whom one may be faulty.
+pub const MIN_VALIDATORS: u16 = 4;
 
 /// The occupied seats. A seat keeps its number when others are vacated, so their count is no range
 /// of ids: walk [`Self::ids`], and size what is indexed by id with [`Self::id_space`].

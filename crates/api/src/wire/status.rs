@@ -2,7 +2,7 @@
 
 use crate::following::UpstreamStatus;
 use lattice_execution::LaneFigures;
-use lattice_node::{Departure, Fork, Outdated, Stats, Wait};
+use lattice_node::{Departure, Fork, Outdated, RosterState, Stats, Wait};
 use lattice_protocol::{Digest, Rules, ValidatorId};
 use nix::sys::{
     resource::{UsageWho, getrusage},
@@ -78,6 +78,9 @@ pub struct Status {
     /// Set once the seat has gone to another operator. It says when the data folder may be deleted.
     #[serde(default)]
     pub departure: Option<Departure>,
+    /// Left out unless the node follows a roster file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub roster: Option<RosterState>,
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.

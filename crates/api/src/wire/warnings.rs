@@ -2,7 +2,7 @@
 
 use super::{Health, Status};
 use crate::history::may_be_left_behind;
-use lattice_node::{Outdated, Wait};
+use lattice_node::{Outdated, RosterState, Wait};
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
 pub const FROZEN_MS: u64 = 10_000;
@@ -71,6 +71,7 @@ impl Status {
             // While nothing becomes final, blocks pile up however many lanes there are.
             self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
+            self.refused_roster(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane
                 .last_crash
@@ -129,6 +130,13 @@ impl Status {
                 all - missing
             )
         })
+    }
+
+    fn refused_roster(&self) -> Option<String> {
+        self.roster
+            .as_ref()
+            .filter(|it| matches!(it, RosterState::Refused { .. }))
+            .map(<_>::to_string)
     }
 
     fn slow_disk(&self) -> Option<String> {

@@ -1,0 +1,28 @@
+//! What a node that follows a roster file shows of it.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(tag = "state", rename_all = "kebab-case")]
+pub enum RosterState {
+    /// The network matches the file, or will by motions that have passed.
+    Matched,
+    /// So many changes have yet to pass.
+    Pending { changes: usize },
+    /// The file is missing or wrong, so the node proposes and approves nothing.
+    Refused { cause: String },
+}
+
+impl fmt::Display for RosterState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Matched => write!(f, "all that the roster file asks for has passed"),
+            Self::Pending { changes: 1 } => write!(f, "the roster file asks for 1 more change"),
+            Self::Pending { changes } => {
+                write!(f, "the roster file asks for {changes} more changes")
+            }
+            Self::Refused { cause } => write!(f, "the roster file is ignored: {cause}"),
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Which motions one validator makes and approves in order to close a gap.
+
+use super::gap::Gap;
+use lattice_ledger::{Ledger, OpenMotion, with_fitting_rules};
+use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, SNAPSHOT_HEIGHTS, ValidatorId};
+
+/// One motion can so hold each group of a gap.
+const FEWEST_AUTHORS: usize = 4;
+/// How long a motion's newcomers wait for those of them who do not arrive.
+const PATIENCE_HEIGHTS: u64 = SNAPSHOT_HEIGHTS;
+
+pub struct Clerk {
+    me: ValidatorId,
+    /// The last turn in which it proposed.
+    turn: Option<u64>,
+}
+
+/// Whether it holds changes of one group, and no more than the rules that those require.
+fn matches(open: &OpenMotion, gap: &Gap, ledger: &Ledger) -> bool {
+    let changes = &open.motion.changes;
+    gap.groups().into_iter().any(|group| {
+        let held = Vec::from_iter(group.iter().filter(|it| changes.contains(it)).cloned());
+        !held.is_empty() && with_fitting_rules(&ledger.coming_rules(), held) == *changes
+    })
+}
+
+/// Whether it would take the network away from a roster, if it does not match it.
+fn concerns_seats(open: &OpenMotion) -> bool {
+    open.motion.changes.iter().any(|it| it.gives_a_seat() || it.unseats().is_some())
+}
+
+/// Whether a further motion with this change would gain nothing. A liar can withdraw its own at the
+/// last moment, so one that merely holds it is not enough.
+fn is_in_hand(change: &Change, matching: &[&OpenMotion], ledger: &Ledger, height: u64) -> bool {
+    let holders = || matching.iter().filter(|open| open.motion.changes.contains(change));
+    let awaits_it = |open: &&OpenMotion| {
+        let has_arrived = change.validator().is_some_and(|seat| open.arrived.contains(seat));
+        open.approved_height.is_some_and(|since| !has_arrived || height < since + PATIENCE_HEIGHTS)
+    };
+    holders().count() > ledger.seats().faulty()
+        || (change.gives_a_seat() && holders().any(awaits_it))
+}
+
+impl Clerk {
+    pub fn new(me: ValidatorId) -> Self {
+        Self { me, turn: None }
+    }
+
+    /// The oldest comes first, so that all help the same motions to their quorums.
+    pub fn approvals(&self, gap: &Gap, ledger: &Ledger) -> Vec<Digest> {
+        let is_due = |open: &&OpenMotion| {
+            open.approved_height.is_none()
+                && !open.approvals.contains(self.me)
+                && matches(open, gap, ledger)
+        };
+        let mut due = Vec::from_iter(ledger.open_motions().filter(is_due));
+        due.sort_by_key(|open| open.expires_us);
+        due.into_iter().map(|open| open.id).collect()
+    }
+
+    /// The changes of its next motion. With none, it withdraws one that the roster has outdated.
+    ///
+    /// Validators take turns as authors, a few for each stretch between two snapshots, and each takes
+    /// another part of the gap. So 900 do not all propose the same, and the absent cost one turn.
+    pub fn proposal(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Option<Vec<Change>> {
+        if let Some(own) = ledger.open_motions().find(|open| open.motion.validator == self.me) {
+            return (concerns_seats(own) && !matches(own, gap, ledger)).then(Vec::new);
+        }
+        let (seats, turn) = (ledger.seats(), height / SNAPSHOT_HEIGHTS);
+        let authors = seats.count().div_ceil(MAX_MOTION_CHANGES).max(FEWEST_AUTHORS);
+        let lot = |seat: ValidatorId| Digest::of(&[&turn.to_be_bytes(), &seat.to_be_bytes()]);
+        if self.turn == Some(turn) || *gap == Gap::default() {
+            return None;
+        }
+        let own_lot = lot(self.me);
+        let place = Some(seats.ids().filter(|&seat| lot(seat) < own_lot).count());
+        let part = parts(gap, ledger, height).into_iter().nth(place.filter(|&it| it < authors)?)?;
+        self.turn = Some(turn);
+        Some(with_fitting_rules(&ledger.coming_rules(), part))
+    }
+}
+
+/// What is not in hand, in parts that each fit a motion. The first of every group comes first.
+fn parts(gap: &Gap, ledger: &Ledger, height: u64) -> Vec<Vec<Change>> {
+    let matching = Vec::from_iter(ledger.open_motions().filter(|it| matches(it, gap, ledger)));
+    let at_once = ledger.rules().seats_given_at_once().min(MAX_MOTION_CHANGES);
+    let mut parts = Vec::new();
+    for group in gap.groups() {
+        let left = group.iter().filter(|change| !is_in_hand(change, &matching, ledger, height));
+        let left = Vec::from_iter(left.cloned());
+        let Some(first) = left.first() else { continue };
+        let size = if first.validator().is_some() { at_once } else { MAX_MOTION_CHANGES };
+        // A new shard must have the next number, so later ones wait until these have passed.
+        let most = if first.shard().is_some() { 1 } else { usize::MAX };
+        parts.extend(left.chunks(size).take(most).map(<[_]>::to_vec).enumerate());
+    }
+    parts.sort_by_key(|&(index, _)| index);
+    parts.into_iter().map(|(_, part)| part).collect()
+}

@@ -1,0 +1,102 @@
+//! The file in which an operator's own chain node says whom the chain has elected.
+
+use crate::{genesis::check_apart, key_files::parse_reachable};
+use anyhow::{Context, anyhow, ensure};
+use lattice_protocol::{
+    Digest, HexBytes, Identity, MAX_AMOUNT, MAX_SHARDS, MAX_VALIDATORS, MIN_VALIDATORS,
+    is_signing_key,
+};
+use serde::Deserialize;
+use std::collections::HashMap;
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    pub network: Digest,
+    /// In any order. Seat numbers are the network's own business.
+    pub validators: Vec<Elected>,
+    /// By shard, with null for a retired one. Without it, the shards are left to motions by hand.
+    #[serde(default)]
+    pub producers: Option<Vec<Option<HexBytes<32>>>>,
+}
+
+/// A public key file serves as one, and so does a member of a genesis file.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Elected {
+    #[serde(default)]
+    pub version: Option<u16>,
+    pub address: String,
+    pub identity: Identity,
+    #[serde(default)]
+    pub stake_changes: Vec<Payment>,
+}
+
+/// It is due while the seat has this revision, and so is made once, however long it stays in the file.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Payment {
+    pub revision: u32,
+    pub amount: i64,
+}
+
+impl Roster {
+    /// All that does not depend on the ledger. It skips the keys for which `is_proved` holds, since
+    /// each takes a millisecond.
+    pub fn check(
+        &self,
+        network: &Digest,
+        is_proved: impl Fn(&Identity) -> bool,
+    ) -> anyhow::Result<()> {
+        let (theirs, count) = (self.network, self.validators.len());
+        ensure!(theirs == *network, "it is for the network {theirs}, and this is {network}");
+        ensure!(
+            (MIN_VALIDATORS.into()..=MAX_VALIDATORS.into()).contains(&count),
+            "it lists {count} validators, and a network has {MIN_VALIDATORS} to {MAX_VALIDATORS}"
+        );
+        let shards = self.producers.as_ref().map_or(0, Vec::len);
+        ensure!(shards <= MAX_SHARDS.into(), "it lists {shards} shards, of at most {MAX_SHARDS}");
+        for (shard, key) in self.producers.iter().flatten().enumerate() {
+            ensure!(
+                key.as_ref().is_none_or(is_signing_key),
+                "producers[{shard}] is not a valid public key"
+            );
+        }
+        let (mut keys, mut addresses) = (HashMap::new(), HashMap::new());
+        for (at, elected) in self.validators.iter().enumerate() {
+            elected.check(&is_proved).with_context(|| format!("validators[{at}]"))?;
+            for first in elected.identity.each_key().map(|key| keys.insert(key, at)) {
+                first.map_or(Ok(()), |first| {
+                    Err(anyhow!("validators[{first}] and validators[{at}] have the same key"))
+                })?;
+            }
+            // Beside the first, any other address shows whether it is of the same family.
+            let other = addresses.insert(elected.address.to_ascii_lowercase(), at).unwrap_or(0);
+            if other != at {
+                check_apart(&self.validators[other].address, &elected.address)
+                    .map_err(|clash| anyhow!("validators[{other}] and validators[{at}] {clash}"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Elected {
+    fn check(&self, is_proved: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
+        ensure!(matches!(self.version, None | Some(1)), "this build reads only keys of version 1");
+        parse_reachable(&self.address)?;
+        if !is_proved(&self.identity) {
+            self.identity.check()?;
+        }
+        let is_amount = |it: &Payment| (1..=MAX_AMOUNT).contains(&it.amount.unsigned_abs());
+        ensure!(
+            self.stake_changes.iter().all(is_amount),
+            "a stake must change by at least 1 and at most {MAX_AMOUNT}"
+        );
+        ensure!(
+            self.stake_changes.is_sorted_by(|one, next| one.revision < next.revision),
+            "the revisions of its stake_changes must rise"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! The changes that lie between the network, once all that has passed is in force, and a roster.
+//!
+//! Every node with the same roster finds the same ones. Making some leaves the rest as they were, so
+//! motions that hold different ones can pass in any order.
+
+use super::file::{Elected, Roster};
+use anyhow::{bail, ensure};
+use lattice_ledger::Ledger;
+use lattice_protocol::{Change, HexBytes, StakeChange, ValidatorId};
+use std::collections::BTreeMap;
+
+/// What a signing key has been to the network.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Holding {
+    Never,
+    /// Its operator has this seat, though it may have rotated to other keys.
+    Seat(ValidatorId),
+    Ended,
+}
+
+/// A motion takes its changes from one group, so that none waits for what holds up another.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Gap {
+    pub shards: Vec<Change>,
+    pub stakes: Vec<Change>,
+    /// A newcomer takes a leaver's seat if there is one, so the leaver stays until it has arrived.
+    pub seatings: Vec<Change>,
+    pub vacatings: Vec<Change>,
+}
+
+fn coming(ledger: &Ledger) -> impl DoubleEndedIterator<Item = &Change> {
+    ledger.scheduled().iter().flat_map(|passed| &passed.motion.changes)
+}
+
+fn after(holding: Holding, key: &HexBytes<32>, change: &Change) -> Holding {
+    match change.new_identity() {
+        Some((seat, new)) if new.signing_key == *key => Holding::Seat(seat),
+        _ if change.unseats().map(Holding::Seat) == Some(holding) => Holding::Ended,
+        _ => holding,
+    }
+}
+
+impl Gap {
+    /// `present` are the producers' keys that are in force.
+    pub fn between(
+        (ledger, present): (&Ledger, &[HexBytes<32>]),
+        roster: &Roster,
+        holding_of: impl Fn(&HexBytes<32>) -> anyhow::Result<Holding>,
+    ) -> anyhow::Result<Self> {
+        let (mut stayers, mut newcomers) = (BTreeMap::new(), BTreeMap::new());
+        for (at, elected) in roster.validators.iter().enumerate() {
+            let key = &elected.identity.signing_key;
+            match coming(ledger).fold(holding_of(key)?, |it, change| after(it, key, change)) {
+                Holding::Never => _ = newcomers.insert(key.0, elected),
+                Holding::Seat(seat) => ensure!(
+                    stayers.insert(seat, elected).is_none(),
+                    "it lists the operator of seat {seat} twice, with its old keys and its new"
+                ),
+                Holding::Ended => bail!(
+                    "the keys of validators[{at}] have lost their seat, and cannot serve again: the \
+                     file is out of date, or that operator needs new keys"
+                ),
+            }
+        }
+
+        let seats = ledger.coming_seats();
+        let mut leavers = seats.ids().filter(|seat| !stayers.contains_key(seat));
+        let mut vacant = (0..).filter(|&seat| !seats.contains(seat));
+        let seat = |elected: &Elected| {
+            let Elected { identity, address, .. } = elected.clone();
+            match leavers.next() {
+                Some(validator) => Change::Seat { validator, identity, address },
+                None => {
+                    let validator = vacant.next().expect("the numbers do not end");
+                    Change::AddSeat { validator, identity, address }
+                }
+            }
+        };
+        let payment = |(&validator, elected): (&ValidatorId, &&Elected)| {
+            let revision = ledger.stake_revision(validator);
+            let due = elected.stake_changes.iter().find(|it| it.revision == revision)?;
+            // Until a newcomer is seated, the revision is that of the seat's last operator.
+            let is_given = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
+            let change = StakeChange { validator, revision, amount: due.amount };
+            (!coming(ledger).any(is_given)).then(|| change.into())
+        };
+        Ok(Self {
+            shards: shard_changes((ledger, present), roster)?,
+            stakes: stayers.iter().filter_map(payment).collect(),
+            seatings: newcomers.into_values().map(seat).collect(),
+            vacatings: leavers.map(|validator| Change::VacateSeat { validator }).collect(),
+        })
+    }
+
+    pub fn groups(&self) -> [&[Change]; 4] {
+        [&self.shards, &self.stakes, &self.seatings, &self.vacatings]
+    }
+}
+
+fn shard_changes(
+    (ledger, present): (&Ledger, &[HexBytes<32>]),
+    roster: &Roster,
+) -> anyhow::Result<Vec<Change>> {
+    let Some(producers) = &roster.producers else { return Ok(Vec::new()) };
+    let (listed, shards) = (producers.len(), ledger.coming_rules().shards);
+    ensure!(
+        listed >= shards.into(),
+        "it lists {listed} producers for {shards} shards; a retired shard keeps its place, as null"
+    );
+    let mut changes = Vec::new();
+    for (shard, &wanted) in (0..).zip(producers) {
+        ensure!(shard < shards || wanted.is_some(), "shard {shard} is new, so it needs a producer");
+        let key = present.get(usize::from(shard)).copied();
+        let key = key.filter(|_| !ledger.retired_shards().contains(&shard));
+        let latest = coming(ledger).rfind(|change| change.shard() == Some(shard));
+        changes.extend(match (latest.map_or(key, |it| it.new_producer().map(|it| it.1)), wanted) {
+            (None, Some(key)) => Some(Change::AddShard { shard, key }),
+            (Some(old), Some(key)) if old != key => Some(Change::Producer { shard, key }),
+            (Some(_), None) => Some(Change::RetireShard { shard }),
+            _ => None,
+        });
+    }
+    Ok(changes)
+}

@@ -1,0 +1,231 @@
+use super::{
+    clerk::Clerk,
+    file::{Elected, Payment, Roster},
+    gap::{Gap, Holding},
+};
+use lattice_ledger::Ledger;
+use lattice_protocol::{
+    Approval, Change, Custody, Digest, HexBytes, INITIAL_STAKE, Identity, Petition, Rules, Secret,
+    Signed, StakeChange, ValidatorId,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+fn elected(operator: u16) -> Elected {
+    let identity = Secret::test_validator(1, operator).identity();
+    Elected {
+        version: None,
+        address: format!("host{operator}:7600"),
+        identity,
+        stake_changes: vec![],
+    }
+}
+
+fn roster(operators: impl IntoIterator<Item = u16>) -> Roster {
+    let validators = operators.into_iter().map(elected).collect();
+    Roster { network: Digest::default(), validators, producers: None }
+}
+
+fn keys(roster: &Roster) -> BTreeSet<[u8; 32]> {
+    roster.validators.iter().map(|it| it.identity.signing_key.0).collect()
+}
+
+fn producer(number: u16) -> HexBytes<32> {
+    Secret::test_producer(1, number).signing_key()
+}
+
+fn signed<T>(message: T) -> Signed<T> {
+    Signed { message, signature: <_>::default() }
+}
+
+/// A real ledger, and a clerk for each seat.
+struct Network {
+    ledger: Ledger,
+    height: u64,
+    clerks: BTreeMap<ValidatorId, Clerk>,
+    holdings: BTreeMap<[u8; 32], Holding>,
+    producers: Vec<HexBytes<32>>,
+    /// They neither sign nor arrive.
+    absent: BTreeSet<[u8; 32]>,
+    petitions: usize,
+}
+
+impl Network {
+    fn new(validators: u16) -> Self {
+        let small = Rules { backers: 1, checkers: 3, ..Rules::default() };
+        let rules = if validators < 40 { small } else { Rules::default() };
+        let holding = |seat| (elected(seat).identity.signing_key.0, Holding::Seat(seat));
+        Self {
+            ledger: Ledger::new(&Rules { validators, shards: 2, ..rules }),
+            height: 0,
+            clerks: BTreeMap::new(),
+            holdings: (0..validators).map(holding).collect(),
+            producers: vec![producer(0), producer(1)],
+            absent: BTreeSet::new(),
+            petitions: 0,
+        }
+    }
+
+    fn gap(&self, roster: &Roster) -> anyhow::Result<Gap> {
+        let holding =
+            |key: &HexBytes<32>| Ok(*self.holdings.get(&key.0).unwrap_or(&Holding::Never));
+        Gap::between((&self.ledger, &self.producers), roster, holding)
+    }
+
+    fn seated(&self) -> impl Iterator<Item = ([u8; 32], ValidatorId)> {
+        self.holdings.iter().filter_map(|(&key, holding)| match *holding {
+            Holding::Seat(seat) => Some((key, seat)),
+            _ => None,
+        })
+    }
+
+    fn keys(&self) -> BTreeSet<[u8; 32]> {
+        self.seated().map(|it| it.0).collect()
+    }
+
+    fn log(&mut self, petitions: &[Petition]) {
+        self.height += 1;
+        self.petitions += self.ledger.govern(self.height, petitions).len();
+        for change in self.ledger.handover().unwrap_or_default() {
+            let is_out = |it: &&mut Holding| change.unseats().map(Holding::Seat) == Some(**it);
+            self.holdings.values_mut().filter(is_out).for_each(|it| *it = Holding::Ended);
+            let new = change.new_identity();
+            self.holdings.extend(new.map(|(seat, it)| (it.signing_key.0, Holding::Seat(seat))));
+            if let Some((shard, key)) = change.new_producer() {
+                self.producers.resize(self.producers.len().max(usize::from(shard) + 1), key);
+                self.producers[usize::from(shard)] = key;
+            }
+        }
+    }
+
+    /// A height has room for one motion and 128 petitions, and takes each node's first before any second.
+    fn follow(&mut self, roster: &Roster, heights: u64) {
+        let mut proposals = Vec::new();
+        for _ in 0..heights {
+            let (gap, mut others) = (self.gap(roster).unwrap(), Vec::new());
+            let up = Vec::from_iter(self.seated().filter(|it| !self.absent.contains(&it.0)));
+            for (_, validator) in up {
+                let clerk = self.clerks.entry(validator).or_insert(Clerk::new(validator));
+                let changes = clerk.proposal(&gap, &self.ledger, self.height);
+                proposals.extend(changes.map(|it| self.ledger.proposal(validator, it)));
+                let approve = |motion| Petition::Approval(signed(Approval { validator, motion }));
+                others.extend(
+                    clerk.approvals(&gap, &self.ledger).into_iter().map(approve).enumerate(),
+                );
+                let custody = (0, Petition::Custody(signed(Custody { validator })));
+                others.extend(self.ledger.is_novice(validator).then_some(custody));
+            }
+            let arrivals = self.ledger.awaited_operators().map(|it| it.0);
+            let arrivals = arrivals.filter(|it| !self.absent.contains(&it.signing_key.0));
+            others.extend(arrivals.map(|it| (0, Petition::Arrival(signed(it)))));
+            others.sort_by_key(|it| it.0);
+            let motion = proposals.pop().map(|it| signed(it).into());
+            self.log(&Vec::from_iter(
+                motion.into_iter().chain(others.into_iter().map(|it| it.1)).take(128),
+            ));
+        }
+    }
+
+    fn propose(&mut self, author: ValidatorId, changes: Vec<Change>) {
+        let petition = signed(self.ledger.proposal(author, changes)).into();
+        assert_eq!(self.ledger.wants_petition(&petition), Ok(true));
+        self.log(&[petition]);
+    }
+}
+
+#[test]
+fn a_network_grows_shrinks_and_turns_over_by_its_roster() {
+    let mut network = Network::new(4);
+    for roster in [roster(0..10), roster(3..8), roster(10..16), roster(14..18)] {
+        network.follow(&roster, 900);
+        assert_eq!(network.keys(), keys(&roster));
+        assert_eq!(network.ledger.open_motions().count(), 0);
+    }
+}
+
+#[test]
+fn a_large_election_takes_few_more_petitions_than_its_motions_need() {
+    let (mut network, roster) = (Network::new(120), roster(20..180));
+    network.follow(&roster, 450);
+    assert_eq!(network.keys(), keys(&roster));
+    let fewest = 60_usize.div_ceil(16) * 80 + 2 * 60;
+    assert!(network.petitions < 2 * fewest, "{} against {fewest}", network.petitions);
+}
+
+#[test]
+fn absent_authors_and_newcomers_hold_up_no_other_and_cause_no_endless_motions() {
+    let (mut network, wanted) = (Network::new(60), roster(0..76));
+    network.absent = keys(&roster((0..19).chain([70])));
+    network.follow(&wanted, 900);
+    assert_eq!(network.keys(), keys(&roster((0..70).chain(71..76))));
+    let petitions = network.petitions;
+    network.follow(&wanted, 300);
+    assert_eq!((network.petitions, network.gap(&wanted).unwrap().seatings.len()), (petitions, 1));
+
+    network.follow(&roster((0..70).chain(71..76)), 5);
+    assert_eq!(network.ledger.open_motions().count(), 0);
+}
+
+#[test]
+fn shards_follow_and_each_payment_is_made_once() {
+    let (mut network, mut roster) = (Network::new(4), roster(0..5));
+    let pay = |revision, amount| Payment { revision, amount };
+    roster.validators[1].stake_changes = vec![pay(0, 500), pay(1, -200), pay(3, 7)];
+    roster.validators[4].stake_changes = vec![pay(1, 9)];
+    roster.producers =
+        Some([None].into_iter().chain((5..30).map(|it| Some(producer(it)))).collect());
+    network.follow(&roster, 600);
+    let stakes = [0, 1, 4].map(|seat| network.ledger.validator(seat).stake - INITIAL_STAKE);
+    assert_eq!(stakes, [0, 300, 9]);
+    assert_eq!(network.producers[1..], Vec::from_iter((5..30).map(producer)));
+    assert!(network.ledger.retired_shards().iter().eq(&[0]));
+}
+
+#[test]
+fn only_a_motion_that_matches_in_every_part_is_approved() {
+    let wanted = roster((0..9).chain([20]));
+    let Elected { identity, address, .. } = elected(20);
+    let seat = |validator, identity: &Identity, address: &str| Change::Seat {
+        validator,
+        identity: identity.clone(),
+        address: address.into(),
+    };
+    let (right, rules) = (seat(9, &identity, &address), Network::new(10).ledger.coming_rules());
+    for (changes, approvals) in [
+        (vec![right.clone()], 1),
+        (vec![seat(8, &identity, &address)], 0),
+        (vec![seat(9, &identity, "elsewhere:1")], 0),
+        (vec![seat(9, &elected(21).identity, &address)], 0),
+        (vec![Change::VacateSeat { validator: 9 }], 0),
+        (vec![right.clone(), Change::Rules(Rules { floor_us: 1000, ..rules })], 0),
+        (vec![right, StakeChange { validator: 1, revision: 0, amount: 5 }.into()], 0),
+    ] {
+        let mut network = Network::new(10);
+        network.propose(1, changes.clone());
+        let gap = network.gap(&wanted).unwrap();
+        assert_eq!(Clerk::new(0).approvals(&gap, &network.ledger).len(), approvals, "{changes:?}");
+    }
+}
+
+#[test]
+fn a_wrong_roster_is_refused_with_its_cause() {
+    let mut network = Network::new(4);
+    network.follow(&roster(1..5), 200);
+    let refusal = |edit: &dyn Fn(&mut Roster)| {
+        let mut roster = roster(1..6);
+        edit(&mut roster);
+        let gap = roster.check(&Digest::default(), |_| false).and_then(|()| network.gap(&roster));
+        format!("{:#}", gap.unwrap_err())
+    };
+    let says = |cause: &str, edit| assert!(refusal(edit).contains(cause), "{}", refusal(edit));
+    says("is for the network", &|it| it.network.0[0] = 1);
+    says("lists 0 validators", &|it| it.validators.clear());
+    says("validators[0] and validators[5] have the same key", &|it| it.validators.push(elected(1)));
+    says("have the same address", &|it| it.validators[4].address = "HOST2:7600".into());
+    says("validators[4]: its proof", &|it| it.validators[4].identity.signing_key = producer(0));
+    says("validators[5] have lost their seat", &|it| it.validators.push(elected(0)));
+    says("1 producers for 2 shards", &|it| it.producers = Some(vec![None]));
+    says("shard 2 is new", &|it| it.producers = Some(vec![None; 3]));
+    says("producers[0] is not a valid", &|it| {
+        it.producers = Some(vec![Some(HexBytes([0; 32])); 2])
+    });
+}

@@ -1,0 +1,39 @@
+//! Runs the shell blocks of `docs/roster.md` on the network of `docs/operating.md`.
+
+use crate::{
+    Folder,
+    walkthrough::{follow_the_manual, shell_blocks},
+};
+
+#[test]
+fn an_election_takes_effect_with_no_command_and_a_bad_file_changes_nothing() {
+    let mut steps = shell_blocks("docs/roster.md");
+    let before = r#"
+        says() { until lattice status | grep "$1"; do sleep 1; done; }
+        says 'ignored: cannot read ../roster.json'
+        head -c 200 genesis.json | sed 's/"version".*//;/"name"/,$d' > roster.json
+        says 'is not a roster: it is not plain JSON: EOF'
+        rm roster.json; mkfifo roster.json
+        says 'is not a plain file'
+        says 'era 0, 0 pending'"#;
+    steps.insert(1, before.into());
+    let afterwards = r#"
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7705
+        lattice rotate --key bob/bob.key
+        lattice pending --wait
+        # The file still has Bob's old keys.
+        sleep 5
+        lattice status | grep 'all that the roster file asks for has passed'
+        elect alice bob carol dave
+        says 'validators.3. have lost their seat'
+        elect alice bob erin frank
+        says 'validator  0 of 4'
+        lattice submit --key producer/shard0.key --slot 3 --json > last.json"#;
+    steps.push(afterwards.into());
+    let folder = Folder::new();
+    let printed = follow_the_manual(&folder, &steps.join("\n"));
+    for expected in ["validator  4 of 5, ready", "shard 0, slot 2: accept"] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+    folder.says("verify last.json", 0, "shard 0, slot 3: accept");
+}
