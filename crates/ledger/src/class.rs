@@ -4,7 +4,7 @@ use crate::{
     LONG_SILENCE_US, OpenBlock, PATIENCE_US, SECOND_US, Vote, accepting_margin, helps_refuse,
     margins::has_margin, rejecting_margin, roster::Roster,
 };
-use lattice_protocol::{Reason, Rules};
+use lattice_protocol::{Reason, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// The last resort for a block that no one answers.
@@ -44,7 +44,7 @@ pub(crate) fn of(
 /// Whether those who had given no reading at `since_us` have had their time. On slow heights a wait
 /// for the dead would cost the block its minute.
 pub(crate) fn has_waited(roster: &Roster, open: &OpenBlock, since_us: u64, now_us: u64) -> bool {
-    open.readings.len() == open.order.seats.count()
+    voters(open).all(|id| open.vote(id).is_reading())
         || now_us >= since_us + PATIENCE_US
         || (now_us >= open.logged_us + PATIENCE_US
             // One that has only refused may still be running the block.
@@ -53,8 +53,13 @@ pub(crate) fn has_waited(roster: &Roster, open: &OpenBlock, since_us: u64, now_u
 }
 
 fn are_the_silent_gone(roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
-    let mut voters = roster.validators().iter().zip(&open.votes);
-    voters.all(|(it, vote)| vote.is_cast() || !it.is_heard_within(LONG_SILENCE_US, now_us))
+    let is_gone = |id| !roster.get(id).is_heard_within(LONG_SILENCE_US, now_us);
+    voters(open).all(|id| open.vote(id).is_cast() || is_gone(id))
+}
+
+/// Those of the set in which it was logged who still hold their seats.
+fn voters(open: &OpenBlock) -> impl Iterator<Item = ValidatorId> {
+    open.order.validators.iter().copied().filter(|&id| open.has_say(id))
 }
 
 /// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.

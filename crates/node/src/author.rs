@@ -150,7 +150,8 @@ impl Author {
 
     /// The count of lanes, if the ledger has another and none is on its way.
     pub fn due_lanes(&self, tip: &Ledger, count: LaneCount) -> Option<Output> {
-        let is_needed = tip.validator(self.me).lanes.needs(count, tip.now_us());
+        let is_needed = tip.seats().contains(self.me)
+            && tip.validator(self.me).lanes.needs(count, tip.now_us());
         let is_sent = || self.outbox.own().any(|own| matches!(own, Entry::Lanes(_)));
         (is_needed && !is_sent()).then_some(Output::Lanes(count))
     }

@@ -49,10 +49,6 @@ impl Shares {
     }
 
     pub fn get_mut(&mut self, validator: ValidatorId) -> &mut Share {
-        if self.indices.len() <= validator.into() {
-            // Its seat is newer than the block.
-            self.indices.resize(usize::from(validator) + 1, u16::MAX);
-        }
         let index = &mut self.indices[usize::from(validator)];
         if *index == u16::MAX {
             *index = self.held.len() as u16;

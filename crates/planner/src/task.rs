@@ -43,6 +43,7 @@ pub enum Priority {
 /// Whether the validator has yet to answer at the block's present stage.
 pub(crate) fn may_answer(open: &OpenBlock, validator: ValidatorId) -> bool {
     match (open.band, open.vote(validator)) {
+        _ if !open.has_say(validator) => false,
         (None, vote) if open.dispute().is_none() => vote == Vote::Silent,
         (None, vote) => vote < Vote::Unable,
         (_, Vote::Unable) => false,

@@ -54,7 +54,7 @@ impl Node {
                 continue;
             };
             let open = blocks.iter().filter_map(|it| ledger.open_block(it.shard, it.slot));
-            let is_missing = |&id: &_| open.clone().any(|open| !open.has_reported(id));
+            let is_missing = |&id: &_| open.clone().any(|open| open.lacks_report_by(id));
             let missing = ledger.seats().ids().filter(is_missing).collect();
             self.network.send(missing, Message::Canvass(blocks));
         }

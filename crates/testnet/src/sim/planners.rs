@@ -27,10 +27,12 @@ impl Planners {
     }
 
     pub fn of(&self, validator: ValidatorId) -> &Planner {
-        &self.all[self.followed[usize::from(validator)].unwrap_or(0)]
+        &self.all[self.followed.get(usize::from(validator)).copied().flatten().unwrap_or(0)]
     }
 
     pub fn follow(&mut self, ledger: &Ledger, effects: &Effects, conditions: &[Condition]) {
+        // A newcomer starts with an empty plan too.
+        self.followed.resize(conditions.len(), None);
         let mut has_restarted = false;
         for (followed, condition) in self.followed.iter_mut().zip(conditions) {
             if condition.crashed.is_some() {
