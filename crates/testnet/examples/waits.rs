@@ -4,7 +4,7 @@
 //!     cargo run --release -p lattice-testnet --example waits -- mixed --seeds 12 --slowest 5
 
 use clap::Parser;
-use lattice_ledger::{Effects, Ledger};
+use lattice_ledger::{Effects, Ledger, OpenBlock};
 use lattice_planner::Planner;
 use lattice_testnet::{
     plan::{Plan, Truth},
@@ -33,8 +33,34 @@ struct Args {
     timing: TimingArgs,
 }
 
-/// A block's count of reports at each height that changed it, by the scenario's time.
-type Trace = Vec<(f64, usize)>;
+const STAGES: [&str; 6] = ["logged", "backed", "classed", "opened", "quorum", "closed"];
+
+/// A dispute's way, by the scenario's time.
+#[derive(Default)]
+struct Trace {
+    /// Its count of reports at each height that changed it.
+    reports: Vec<(f64, usize)>,
+    stages_s: [f64; STAGES.len()],
+}
+
+/// A stage that it never reached ends with its verdict.
+fn stages_s(open: &OpenBlock, closed_us: u64) -> [f64; STAGES.len()] {
+    let (opened_us, quorum_us) = open.dispute().map(|it| (it.opened_us, it.quorum_us)).unzip();
+    [Some(open.logged_us), open.backed_us, open.classed_us, opened_us, quorum_us.flatten(), None]
+        .map(|at_us| since_start(at_us.unwrap_or(closed_us)).as_secs_f64())
+}
+
+/// The mean age at which these disputes' blocks reached each stage.
+fn mean_ages(disputes: &[&(BlockRecord, Trace)]) -> String {
+    let mean = |sum_s: f64| sum_s / disputes.len().max(1) as f64;
+    let stage = |(index, name): (usize, &str)| {
+        let ages_s =
+            disputes.iter().map(|(block, trace)| trace.stages_s[index] - block.submitted_s);
+        format!("{name}={:.1} ", mean(ages_s.sum()))
+    };
+    let stages: String = STAGES.into_iter().enumerate().map(stage).collect();
+    format!("{stages}final={:.1}", mean(disputes.iter().map(|(block, _)| wait_s(block)).sum()))
+}
 
 struct Run {
     summary: Summary,
@@ -48,7 +74,7 @@ struct Run {
 fn show(ledger: &Ledger, planner: &Planner) {
     let asked = |open| {
         let is_run = |&id: &u16| planner.was_asked(open, id) && !planner.is_written_off(id);
-        (0..ledger.rules().validators).filter(is_run).count()
+        ledger.seats().ids().filter(is_run).count()
     };
     let oldest_us = ledger.open_blocks().map(|open| ledger.now_us() - open.logged_us).max();
     let newest = ledger.open_blocks().max_by_key(|open| open.logged_us);
@@ -60,7 +86,7 @@ fn show(ledger: &Ledger, planner: &Planner) {
         ledger.open_blocks().len(),
         ledger.disputes().count(),
         oldest_us.unwrap_or(0) / 1_000_000,
-        (0..ledger.rules().validators).filter(|&id| planner.is_written_off(id)).count(),
+        ledger.seats().ids().filter(|&id| planner.is_written_off(id)).count(),
         planner.skipped().len(),
         ledger.open_blocks().map(asked).sum::<usize>() / ledger.open_blocks().len().max(1),
         newest.map(|open| open.order.walks.each_ref().map(|list| list.len())).unwrap_or_default(),
@@ -77,10 +103,14 @@ fn run(args: &Args, scenario: Scenario) -> Run {
         (heights, reports) = (heights + 1, reports + effects.counted.len());
         let now_s = since_start(ledger.now_us()).as_secs_f64();
         for (block, _) in &effects.counted {
-            let trace = traces.entry((block.shard, block.slot)).or_default();
+            let trace = &mut traces.entry((block.shard, block.slot)).or_default().reports;
             let count = trace.last().map_or(0, |&(_, count)| count);
             trace.pop_if(|(at_s, _)| *at_s == now_s);
             trace.push((now_s, count + 1));
+        }
+        for open in effects.closed.iter().filter(|open| open.dispute().is_some()) {
+            let trace = traces.entry((open.block.shard, open.block.slot)).or_default();
+            trace.stages_s = stages_s(open, ledger.now_us());
         }
         Vec::new()
     };
@@ -117,15 +147,16 @@ fn main() -> anyhow::Result<()> {
         seeds.map(|seed| run(&args, Scenario { seed, ..scenario.clone() })).collect();
     let mut disputes: Vec<_> = runs.iter().flat_map(|run| &run.disputes).collect();
     disputes.sort_by(|(a, _), (b, _)| wait_s(b).total_cmp(&wait_s(a)));
-    for (block, trace) in disputes.iter().take(args.slowest) {
+    for &dispute @ (block, trace) in disputes.iter().take(args.slowest) {
         let age_s = |at_s: f64| at_s - block.submitted_s;
-        let counts = trace.iter().map(|&(at_s, count)| format!(" {:.2}:{count}", age_s(at_s)));
+        let counts =
+            trace.reports.iter().map(|&(at_s, count)| format!(" {:.2}:{count}", age_s(at_s)));
         let kind = if block.truth == Truth::Invalid { "invalid " } else { "" };
         println!(
-            "{kind}{} ms at {:.1} s, final after {:.2} s. Reports by age:{}",
+            "{kind}{} ms at {:.1} s, {}. Reports by age:{}",
             block.work_ms,
             block.submitted_s,
-            wait_s(block),
+            mean_ages(&[dispute]),
             counts.collect::<String>()
         );
     }
@@ -137,12 +168,23 @@ fn main() -> anyhow::Result<()> {
         all.last().map_or("-".into(), |worst| format!("{:.1}/{worst:.1}", all[all.len() / 2]))
     };
     println!(
-        "{}: p99 of the median/worst seed: disputed={} undisputed={} longest={}",
+        "{}: p99 of the median/worst seed: disputed={} undisputed={} longest={} runs={} entries={}",
         scenario.name,
         by_seed(|run| Some(run.summary.whole.disputed_wait_s?.p99)),
         by_seed(|run| Some(run.summary.whole.undisputed_wait_s?.p99)),
         by_seed(|run| run.summary.longest_wait_s),
+        by_seed(|run| run.summary.executions_per_block),
+        by_seed(|run| run.summary.entries_per_block),
     );
+    if runs.iter().any(|run| run.summary.floods.is_some()) {
+        println!(
+            "  on shards that do not flood: disputed={} undisputed={}",
+            by_seed(|run| Some(run.summary.without_floods().disputed_wait_s?.p99)),
+            by_seed(|run| Some(run.summary.without_floods().undisputed_wait_s?.p99)),
+        );
+    }
+    println!("  ages of all disputes: {}", mean_ages(&disputes));
+    println!("  of the slowest 5%: {}", mean_ages(&disputes[..disputes.len().div_ceil(20)]));
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
         "  pooled p50/p90/p99/max: disputed={} opened={} undisputed={} punished={}/{} slashes={} \
@@ -156,7 +198,7 @@ fn main() -> anyhow::Result<()> {
         sum(|run| run.summary.whole.good_rejected as f64),
         runs.iter().filter(|run| !run.summary.promises_held).count(),
         sum(|run| run.lane_s) / seconds,
-        disputes.iter().filter_map(|(_, trace)| Some(trace.last()?.1 as f64)).sum::<f64>()
+        disputes.iter().filter_map(|(_, trace)| Some(trace.reports.last()?.1 as f64)).sum::<f64>()
             / disputes.len().max(1) as f64,
         sum(|run| run.reports as f64) / seconds,
         sum(|run| run.heights as f64) / seconds,
