@@ -5,4 +5,5 @@ mod door;
 mod harness;
 mod planned;
 mod pool;
+mod resizing;
 mod seats;
