@@ -18,6 +18,7 @@ use lattice_protocol::{
 use lattice_rules::Claim;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    cell::LazyCell,
     collections::BTreeMap,
     path::{Path, PathBuf},
 };
@@ -138,8 +139,10 @@ pub fn check_all(succession: &mut Succession, all: &[ProvedVerdict]) -> Vec<anyh
 pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Result<()> {
     let ProvedVerdict { verdict, proof } = proved;
     succession.verify(proof, verdict)?;
+    let seats = LazyCell::new(|| succession.seats_at(verdict.logged_us));
     for report in &verdict.reports {
         let validator = report.validator;
+        ensure!(seats.contains(validator), "seat {validator} was vacant when the block was logged");
         succession.signer_of(verdict, report).ok_or(SignatureError::NotValidator(validator))?;
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_api::wire::{BenchCause, Holder, ProvedVerdict, VerdictSummary, bench_cause, word};
-use lattice_protocol::{Evidence, Succession, Tenure, ValidatorId, Verdict};
+use lattice_protocol::{Evidence, Succession, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use lattice_testnet::tell;
 use serde::Serialize;
@@ -79,11 +79,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let validator: ValidatorId =
         subject.parse().with_context(|| format!("{subject:?} is not a validator's number"))?;
     let mut succession = args.source.genesis()?;
-    let last = succession.first().seats().id_space() - 1;
-    ensure!(
-        usize::from(validator) <= last,
-        "there is no validator {validator}: they are 0 to {last}"
-    );
     let verdicts = args.source.verdicts(named)?;
     let mut checked = Checked::all(&mut succession, &verdicts);
     checked.retain(|checked| !checked.valid);
@@ -91,6 +86,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         checked.iter().try_for_each(|unproved| args.output.print(unproved))?;
         return Ok(ExitCode::FAILURE);
     }
+    let last = succession.current().seats().id_space() - 1;
+    ensure!(
+        usize::from(validator) <= last,
+        "there is no validator {validator}: they are 0 to {last}"
+    );
     let interest = |verdict: &Verdict| {
         let rules = succession.rules_at(verdict.logged_us);
         let is_benched = || bench_cause(rules, verdict, validator).is_some();
@@ -120,9 +120,8 @@ impl Explanation {
         let rules = succession.rules_at(verdict.logged_us);
         let report = verdict.reports.iter().find(|report| report.validator == validator);
         let signer = report.and_then(|report| succession.signer_of(verdict, report));
-        let had_begun =
-            |tenure: &Tenure| tenure.after.is_none_or(|after| after.time_us < verdict.closed_us);
-        let holder = signer.or_else(|| succession.tenures(validator).into_iter().rfind(had_begun));
+        let holder = signer
+            .or_else(|| succession.tenures(validator).into_iter().rfind(|it| it.overlaps(verdict)));
         let is_known = verdict.extension.is_empty();
         let span = report.filter(|_| is_known).map(|report| Claim::from(report).span(rules));
         let bounds = lattice_rules::judge(rules, &verdict.reports).bounds.filter(|_| is_known);

@@ -4,7 +4,7 @@ use crate::{
     output::{Output, describe},
 };
 use lattice_api::wire::{ProvedVerdict, VerdictSummary};
-use lattice_protocol::{Finality, StakeProof, Succession, Work, WorkProof};
+use lattice_protocol::{Finality, StakeProof, Succession, ValidatorId, Work, WorkProof};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -49,6 +49,8 @@ struct CheckedSnapshot {
     error: Option<String>,
     signers: usize,
     height: u64,
+    /// Their figures are those of their last operators.
+    vacant: Vec<ValidatorId>,
     #[serde(flatten)]
     figures: Figures,
 }
@@ -76,17 +78,24 @@ impl Checked {
 impl CheckedSnapshot {
     fn stakes(succession: &mut Succession, proof: StakeProof) -> Self {
         let error = succession.verify_stakes(&proof).err().map(|error| error.to_string());
-        Self::new(error, &proof.finality, proof.height, Figures::Stakes(proof.stakes))
+        Self::new(succession, error, &proof.finality, proof.height, Figures::Stakes(proof.stakes))
     }
 
     fn work(succession: &mut Succession, proof: WorkProof) -> Self {
         let error = succession.verify_work(&proof).err().map(|error| error.to_string());
-        Self::new(error, &proof.finality, proof.height, Figures::Work(proof.work))
+        Self::new(succession, error, &proof.finality, proof.height, Figures::Work(proof.work))
     }
 
-    fn new(error: Option<String>, finality: &Finality, height: u64, figures: Figures) -> Self {
+    fn new(
+        succession: &Succession,
+        error: Option<String>,
+        finality: &Finality,
+        height: u64,
+        figures: Figures,
+    ) -> Self {
+        let vacant = succession.seats_at(finality.header.time_us).vacant().collect();
         let signers = finality.certificate.signers.count();
-        Self { valid: error.is_none(), error, signers, height, figures }
+        Self { valid: error.is_none(), error, signers, height, vacant, figures }
     }
 }
 
@@ -130,6 +139,11 @@ impl fmt::Display for CheckedSnapshot {
             return write!(f, ": NOT PROVED: {error}");
         }
         write!(f, " (final: {} signed)", self.signers)?;
-        (0..).zip(rows).try_for_each(|(validator, row)| write!(f, "\nvalidator {validator}: {row}"))
+        (0..).zip(rows).try_for_each(|(validator, row)| {
+            match self.vacant.binary_search(&validator) {
+                Ok(_) => write!(f, "\nvacant seat {validator}: {row}"),
+                Err(_) => write!(f, "\nvalidator {validator}: {row}"),
+            }
+        })
     }
 }

@@ -3,7 +3,7 @@
 use super::network::Network;
 use crate::files;
 use anyhow::{Context, ensure};
-use lattice_protocol::{Digest, Handover, Motion, Rules, Succession};
+use lattice_protocol::{Change, Digest, Handover, Motion, Rules, Succession};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -20,7 +20,7 @@ struct MotionFile {
 
 pub fn write(path: &Path, motion: &Motion, from: &Network) -> anyhow::Result<()> {
     let (network, handovers) = (*from.committee().id(), from.succession.handovers().to_vec());
-    let amends = motion.new_rules().map(|_| from.rules_before(motion));
+    let amends = motion.changes.iter().any(Change::alters_rules).then(|| from.rules_before(motion));
     let amends = amends.filter(|rules| rules != from.committee().rules());
     let file = MotionFile { network, motion: motion.clone(), handovers, amends };
     files::create_json(path, 0o644, &file)

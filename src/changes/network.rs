@@ -17,6 +17,7 @@ use lattice_protocol::{
 };
 use lattice_testnet::scenario::parse_period;
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -79,6 +80,9 @@ impl Operator {
             return Ok(Self { validator, secret });
         }
         match keys.secrets()?.iter().find_map(|secret| succession.seat_of(&secret.signing_key())) {
+            Some(seat) if !succession.current().seats().contains(seat) => {
+                bail!("{name} once held seat {seat}, which has been vacated")
+            }
             Some(seat) => bail!("{name} once held seat {seat}, and has been replaced"),
             None => bail!("{name} is not the key of any validator in this network"),
         }
@@ -220,8 +224,9 @@ impl Network {
         if stakes.is_empty() {
             return Ok(Vec::new());
         }
-        for stake in &mut stakes {
-            Change::from(*stake).fits(self.committee().rules(), self.committee().seats())?;
+        // A seat that has never been used has revision 0, and no node lists it.
+        let id_space = self.committee().seats().id_space();
+        for stake in stakes.iter_mut().filter(|it| usize::from(it.validator) < id_space) {
             stake.revision = persist(async || self.client.validator(stake.validator).await)
                 .await?
                 .stake_revision;
@@ -259,7 +264,11 @@ impl Network {
     }
 
     pub fn show(&self, motion: &Motion) -> Shown {
-        Shown::new(motion, &self.rules_before(motion)).at(self.fate(motion), self.pending.time_us)
+        Shown::new(motion, &self.rules_before(motion)).at(
+            self.fate(motion),
+            self.pending.time_us,
+            self.committee().rules().quorum(),
+        )
     }
 
     /// Those that the motion would change, or has.
@@ -274,14 +283,14 @@ impl Network {
 
     /// Refuses an address at which the others could not reach the seat.
     pub fn check_addresses(&self, changes: &[Change]) -> anyhow::Result<()> {
-        let members = &self.committee().genesis().validators;
-        let mut addresses: Vec<_> = members.iter().map(|member| member.address.as_str()).collect();
-        for (seat, address) in self.coming_changes().chain(changes).filter_map(Change::new_address)
-        {
-            addresses.get_mut(usize::from(seat)).into_iter().for_each(|old| *old = address);
+        let present = |seat| Some((seat, self.committee().member(seat)?.address.as_str()));
+        let mut addresses = BTreeMap::from_iter(self.committee().seats().ids().filter_map(present));
+        for change in self.coming_changes().chain(changes) {
+            change.unseats().inspect(|seat| _ = addresses.remove(seat));
+            addresses.extend(change.new_address());
         }
         for (seat, address) in changes.iter().filter_map(Change::new_address) {
-            for (other, theirs) in (0..).zip(&addresses).filter(|(other, _)| *other != seat) {
+            for (other, theirs) in addresses.iter().filter(|&(&other, _)| other != seat) {
                 genesis::check_apart(address, theirs).map_err(|clash| {
                     anyhow::anyhow!("validators {seat} and {other} would {clash}")
                 })?;
@@ -299,8 +308,11 @@ async fn motions_since(client: &Client, height: u64) -> Result<MotionPage, Clien
 
 /// What a change decides. A later change of the same subject undoes it.
 pub fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
-    let key = change.new_identity().map(|(seat, _)| format!("validator {seat}'s key"));
-    let address = change.new_address().map(|(seat, _)| format!("validator {seat}'s address"));
+    let of = |seat: Option<_>, what| {
+        seat.or(change.unseats()).map(|seat| format!("validator {seat}'s {what}"))
+    };
+    let key = of(change.new_identity().map(|it| it.0), "key");
+    let address = of(change.new_address().map(|it| it.0), "address");
     let shard = change.shard().map(|shard| format!("shard {shard}'s producer"));
     let rules = change.new_rules().map(|_| "the rules".into());
     [key, address, shard, rules].into_iter().flatten()

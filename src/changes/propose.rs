@@ -15,6 +15,8 @@ use std::{path::PathBuf, process::ExitCode};
 #[command(after_help = "\
 Examples:
   lattice propose --key alice.key --seat 3=erin.pub
+  lattice propose --key alice.key --add-seat 4=erin.pub --add-seat 5=frank.pub
+  lattice propose --key alice.key --vacate-seat 2
   lattice propose --key alice.key --producer 0=shard0-new.pub
   lattice propose --key alice.key --add-shard 2=shard2.pub --retire-shard 0
   lattice propose --key alice.key --stake 1=+500000 --stake 3=-250000
@@ -22,7 +24,8 @@ Examples:
   lattice propose --key alice.key --withdraw
 
 The changes of one motion take effect together, once two-thirds of the validators have approved it.
-Proposing counts as approving. A motion stays open for 30 days, and a validator can have one open.")]
+Proposing counts as approving. A motion stays open for 30 days, and a validator can have one open.
+If a new number of validators needs other `backers` or `checkers`, the motion changes those too.")]
 pub struct Args {
     /// The proposing validator's secret key file
     #[arg(long, value_name = "FILE")]

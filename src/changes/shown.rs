@@ -30,6 +30,9 @@ pub struct Shown {
     rules: Rules,
     #[serde(skip)]
     now_us: u64,
+    /// The approvals that it needs, which are those of the present set.
+    #[serde(skip)]
+    quorum: usize,
 }
 
 impl Shown {
@@ -41,11 +44,17 @@ impl Shown {
             fate: None,
             rules: rules.clone(),
             now_us: 0,
+            quorum: rules.quorum(),
         }
     }
 
-    pub fn at(self, fate: Fate, now_us: u64) -> Self {
-        Self { fate: Some(fate).filter(|_| !self.motion.changes.is_empty()), now_us, ..self }
+    pub fn at(self, fate: Fate, now_us: u64, quorum: usize) -> Self {
+        Self {
+            fate: Some(fate).filter(|_| !self.motion.changes.is_empty()),
+            now_us,
+            quorum,
+            ..self
+        }
     }
 
     /// No command succeeds by a motion that has been dropped.
@@ -64,13 +73,22 @@ impl fmt::Display for Shown {
         for change in changes {
             write!(f, "\n  change   {}", describe_change(change, &self.rules))?;
         }
+        let (before, after) = (self.rules.validators, self.rules.after(changes));
+        if before != after.validators {
+            write!(
+                f,
+                "\n  size     from {before} validators to {}, with a quorum of {}",
+                after.validators,
+                after.quorum()
+            )?;
+        }
         // An offline file may hide a change of rules from before, and so make an undoing look idle.
         for rules in changes.iter().filter_map(Change::new_rules) {
             let all = rule_values(rules).map(|(name, value)| format!("{name}={value}"));
             write!(f, "\n  rules    {}", all.join(" "))?;
         }
         let state = self.fate.as_ref().map(|fate| match fate {
-            Fate::Pending(stage) => stage.describe(self.rules.quorum(), self.now_us),
+            Fate::Pending(stage) => stage.describe(self.quorum, self.now_us),
             Fate::InForce { height } => format!("in force after height {height}"),
             Fate::Dropped => "DROPPED, so it will not take effect: it was withdrawn or has \
                 expired, its author's keys have changed, or a rival motion has passed"

@@ -4,7 +4,8 @@ use super::network::subjects_of;
 use crate::key_files::{PublicFile, parse_reachable};
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::wire::rule_values;
-use lattice_protocol::{Change, Rules, StakeChange};
+use lattice_ledger::with_fitting_rules;
+use lattice_protocol::{Change, Identity, MAX_MOTION_CHANGES, Rules, StakeChange, ValidatorId};
 use lattice_testnet::scenario::{RulesTable, check_rules};
 use std::collections::BTreeSet;
 
@@ -14,6 +15,12 @@ pub struct Wishes {
     /// Give a seat to the new operator who made this public key file, with a fresh stake
     #[arg(long, value_name = "VALIDATOR=FILE", value_parser = parse_seat)]
     seat: Vec<Change>,
+    /// Add a seat with a vacant or unused number, for the new operator who made this public key file
+    #[arg(long, value_name = "VALIDATOR=FILE", value_parser = parse_added_seat)]
+    add_seat: Vec<Change>,
+    /// Take a seat from its operator, and leave it vacant. The others keep their numbers
+    #[arg(long, value_name = "VALIDATOR")]
+    vacate_seat: Vec<ValidatorId>,
     /// Give new keys to an operator who has lost the old, and leave its stake as it is
     #[arg(long, value_name = "VALIDATOR=FILE", value_parser = parse_keys)]
     keys: Vec<Change>,
@@ -37,7 +44,7 @@ pub struct Wishes {
     rule: Vec<(String, String)>,
     /// Withdraw the motion that this validator has open
     #[arg(long, conflicts_with_all = ["seat", "keys", "address", "producer", "rule"])]
-    #[arg(conflicts_with_all = ["add_shard", "retire_shard", "stake"])]
+    #[arg(conflicts_with_all = ["add_seat", "vacate_seat", "add_shard", "retire_shard", "stake"])]
     pub withdraw: bool,
 }
 
@@ -52,12 +59,27 @@ fn parse_numbered(
     change(number, rest).map_err(|error| format!("{error:#}"))
 }
 
+fn read_operator(file: &str) -> anyhow::Result<(Identity, String)> {
+    let PublicFile { address, identity, .. } = PublicFile::read(file.as_ref())?;
+    Ok((
+        identity,
+        address.with_context(|| format!("{file} has no address: see `keygen --address`"))?,
+    ))
+}
+
 fn parse_seat(text: &str) -> Result<Change, String> {
     parse_numbered(text, |validator, file| {
-        let PublicFile { address, identity, .. } = PublicFile::read(file.as_ref())?;
-        let address =
-            address.with_context(|| format!("{file} has no address: see `keygen --address`"))?;
-        Ok(Change::Seat { validator, identity, address })
+        read_operator(file).map(|(identity, address)| Change::Seat { validator, identity, address })
+    })
+}
+
+fn parse_added_seat(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |validator, file| {
+        read_operator(file).map(|(identity, address)| Change::AddSeat {
+            validator,
+            identity,
+            address,
+        })
     })
 }
 
@@ -111,7 +133,7 @@ fn with_rule(rules: Rules, name: &str, value: &str) -> anyhow::Result<Rules> {
     Ok(match name {
         "backers" => Rules { backers: count()?, ..rules },
         "checkers" => Rules { checkers: count()?, ..rules },
-        "validators" => bail!("the number of validators never changes"),
+        "validators" => bail!("use --add-seat or --vacate-seat"),
         "shards" => bail!("use --add-shard or --retire-shard"),
         _ if !names.contains(&name) => {
             bail!("there is no such rule; there are: {}", names.join(", "))
@@ -133,13 +155,23 @@ impl Wishes {
         Self { stake, ..self.clone() }
     }
 
+    fn amend(&self, rules: &Rules) -> anyhow::Result<Rules> {
+        self.rule
+            .iter()
+            .try_fold(rules.clone(), |rules, (name, value)| with_rule(rules, name, value))
+    }
+
     /// Seats come first, so that a change of such a seat's stake is its new operator's.
     pub fn changes(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
         let retired = self.retire_shard.iter().map(|&shard| Change::RetireShard { shard });
         let mut shards = Vec::from_iter(self.add_shard.iter().cloned().chain(retired));
         shards.sort_by_key(Change::shard);
-        let Self { seat, keys, address, producer, stake, .. } = self;
-        let mut changes = [&seat[..], keys, address, producer, &shards, stake].concat();
+        let vacated = Vec::from_iter(
+            self.vacate_seat.iter().map(|&validator| Change::VacateSeat { validator }),
+        );
+        let Self { seat, add_seat, keys, address, producer, stake, .. } = self;
+        let mut changes =
+            [&seat[..], add_seat, &vacated, keys, address, producer, &shards, stake].concat();
         let mut subjects = BTreeSet::new();
         for subject in changes
             .iter()
@@ -149,14 +181,26 @@ impl Wishes {
             ensure!(subjects.insert(subject.clone()), "{subject} is changed twice");
         }
         if !self.rule.is_empty() {
-            let amend = |rules, (name, value): &(String, String)| with_rule(rules, name, value);
-            let rules = self.rule.iter().try_fold(coming.clone(), amend)?;
-            check_rules(&rules).map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
+            let rules = self.amend(coming)?;
             ensure!(
                 rules != *coming,
                 "the rules are so already, or will be by a motion that has passed"
             );
             changes.push(Change::Rules(rules));
+        }
+        let wished = changes.len();
+        let changes = with_fitting_rules(coming, changes);
+        ensure!(
+            wished != MAX_MOTION_CHANGES || changes.len() == wished,
+            "the new size needs other rules, and a motion holds at most {MAX_MOTION_CHANGES} changes with that one"
+        );
+        for rules in changes.iter().filter_map(Change::new_rules) {
+            let Rules { validators, backers, checkers, .. } = rules;
+            ensure!(
+                self.amend(rules)? == *rules,
+                "those rules do not suit {validators} validators; the nearest that do have backers={backers} and checkers={checkers}"
+            );
+            check_rules(rules).map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
         }
         Ok(changes)
     }

@@ -193,7 +193,7 @@ pub fn encode(
     validators: &[ValidatorEntry],
     data_bytes: Option<u64>,
 ) -> String {
-    let (now, own) = (Registry::new(), &validators[usize::from(status.validator)]);
+    let (now, own) = (Registry::new(), &ValidatorEntry::among(validators, status.validator));
     for (name, help, value) in readings(status, own, data_bytes) {
         match value {
             Some(value) if name.ends_with("_total") => {
@@ -210,9 +210,13 @@ pub fn encode(
         own_flags.with_label_values(&[flag]).set(is_set.into());
         flagged.with_label_values(&[flag]);
     }
-    for flag in validators.iter().filter(|_| status.ready).flat_map(ValidatorEntry::flags) {
+    for flag in
+        validators.iter().filter(|it| status.ready && !it.vacant).flat_map(ValidatorEntry::flags)
+    {
         flagged.with_label_values(&[flag]).inc();
     }
+    let vacant = Gauge::new("lattice_vacant_seats", "Seats that have no operator.");
+    register(&now, vacant).set(validators.iter().filter(|it| it.vacant).count() as f64);
     let faults = Opts::new("lattice_lane_fault", "1 if the lane has this fault.");
     let faults = register(&now, GaugeVec::new(faults, &["cause"]));
     for fault in Fault::ALL {

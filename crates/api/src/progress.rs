@@ -123,7 +123,7 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     );
     let is_missing = |&id: &ValidatorId| match open.vote(id) {
         Vote::Unable => false,
-        vote => !open.has_reported(id) && (has_band || !vote.is_reading()),
+        vote => open.has_say(id) && !open.has_reported(id) && (has_band || !vote.is_reading()),
     };
     let awaits = open.order.seats.ids().filter(is_missing).collect();
     Need { step: Step::Disputed, has, needs, awaits, summary }

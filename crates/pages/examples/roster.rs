@@ -9,6 +9,7 @@ fn entry(validator: u16) -> ValidatorEntry {
     let is_one_in = |count| validator % count == count - 1;
     let (is_ruined, is_fined) = (is_one_in(18), is_one_in(25));
     ValidatorEntry {
+        vacant: false,
         validator,
         stake: if is_ruined { 0 } else { INITIAL_STAKE / 10 * (10 - u64::from(is_fined)) },
         lanes: Default::default(),

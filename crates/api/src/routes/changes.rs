@@ -183,6 +183,7 @@ pub async fn list_motions(
         era: history.succession().current().era(),
         coming_rules: ledger.coming_rules(),
         retired_shards: ledger.retired_shards().iter().copied().collect(),
+        vacant_seats: ledger.seats().vacant().collect(),
         novices: ledger.novices().collect(),
         next: from + motions.len(),
         total: MotionEntry::count(ledger),

@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 
 /// Every validator's stake, ratio and flags
 #[utoipa::path(get, path = "/v1/validators", tag = "ledger",
-    responses((status = 200, description = "In genesis order", body = ValidatorList)),
+    responses((status = 200, description = "By seat, with the vacant ones", body = ValidatorList)),
 )]
 pub async fn list_validators(
     State(api): State<Api>,
@@ -60,7 +60,11 @@ pub async fn get_validator(
         entry,
         offences: offences.collect(),
         penalties,
-        address: succession.current().genesis().validators[usize::from(validator)].address.clone(),
+        address: succession
+            .current()
+            .member(validator)
+            .map(|it| it.address.clone())
+            .unwrap_or_default(),
         holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
         stake_revision: history.ledger().stake_revision(validator),

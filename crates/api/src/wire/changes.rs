@@ -32,6 +32,13 @@ pub enum Stage {
         /// They are not asked until enough of these other seats hold the whole history.
         #[serde(default)]
         novices: Vec<ValidatorId>,
+        /// If it vacates seats, and lacks no approval or arrival: the first height after which it can
+        /// be in force. It passes only then, or at a later multiple of 64.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        vacates_after: Option<u64>,
+        /// What would keep it from that as things stand, in words.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        obstacle: Option<String>,
     },
     Passed {
         /// The last height before it is in force.
@@ -57,6 +64,9 @@ pub struct MotionPage {
     /// The shards that take no more blocks.
     #[serde(default)]
     pub retired_shards: Vec<u16>,
+    /// The seats that have no operator, up to the highest that has ever had one.
+    #[serde(default)]
+    pub vacant_seats: Vec<ValidatorId>,
     /// The `from` of the next page.
     pub next: usize,
     pub total: usize,
@@ -133,6 +143,8 @@ impl MotionEntry {
                 expires_us: open.expires_us,
                 awaited: open.awaited().map(|(it, _)| it.validator).collect(),
                 novices: ledger.novices_awaited_by(open),
+                vacates_after: open.earliest_vacating(),
+                obstacle: ledger.obstacle(open).map(|obstacle| obstacle.to_string()),
             },
         }))
     }
@@ -150,7 +162,7 @@ impl MotionEntry {
 
     /// Whether it needs no more approvals.
     pub fn is_approved(&self) -> bool {
-        !matches!(&self.stage, Stage::Open { awaited, .. } if awaited.is_empty())
+        !matches!(&self.stage, Stage::Open { awaited, vacates_after: None, .. } if awaited.is_empty())
     }
 
     pub fn has_passed(&self) -> bool {
@@ -169,6 +181,12 @@ impl Stage {
             Self::Open { awaited, .. } if !awaited.is_empty() => format!(
                 "approved; it waits until `lattice node --join` answers at the new address of seats {awaited:?}"
             ),
+            Self::Open { obstacle: Some(obstacle), .. } => {
+                format!("approved; it waits because {obstacle}")
+            }
+            Self::Open { vacates_after: Some(height), .. } => {
+                format!("approved, and in force after height {height} at the earliest")
+            }
             Self::Open { approvals, expires_us, .. } => {
                 let hours = expires_us.saturating_sub(now_us).div_ceil(3_600_000_000);
                 let left = match hours {

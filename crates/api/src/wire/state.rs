@@ -6,9 +6,12 @@ use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verd
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorEntry {
     pub validator: ValidatorId,
+    /// The seat has no operator. Its stake, slashes and work are those of the last one, if it had one.
+    #[serde(default)]
+    pub vacant: bool,
     pub stake: u64,
     /// How many verdicts have slashed it.
     pub slashes: u32,
@@ -44,7 +47,7 @@ pub struct ValidatorDetail {
     /// Its latest slashes, newest first. While the node is still looking for old ones, some are missing.
     #[serde(default)]
     pub penalties: Vec<PenaltyEntry>,
-    /// `host:port` of its UDP socket.
+    /// `host:port` of its UDP socket. Empty if the seat is vacant.
     #[serde(default)]
     pub address: String,
     /// The keys that have held the seat, oldest first.
@@ -169,9 +172,11 @@ pub struct ReportPage {
 }
 
 impl ValidatorEntry {
+    /// Indexed by seat, so with the vacant ones.
     pub fn all(ledger: &Ledger) -> Vec<Self> {
         let entry = |(validator, state): (ValidatorId, &lattice_ledger::Validator)| Self {
             validator,
+            vacant: !ledger.seats().contains(validator),
             stake: state.stake,
             slashes: state.slashes,
             lanes: state.lanes.count,
@@ -179,7 +184,8 @@ impl ValidatorEntry {
             benched: state.benched.is_some(),
             benched_until_us: state.benched_until_us(),
             // One that is only idle says hello once it is absent, and that takes a few heights.
-            absent: ledger.is_absent(validator)
+            absent: ledger.seats().contains(validator)
+                && ledger.is_absent(validator)
                 && state.heard_us.is_none_or(|at_us| ledger.now_us() >= at_us + 2 * PATIENCE_US),
             refused_ratio: false,
             double_report: false,
@@ -195,6 +201,12 @@ impl ValidatorEntry {
             }
         }
         entries
+    }
+
+    /// A newcomer's ledger lacks its own seat until it has caught up.
+    pub fn among(all: &[Self], validator: ValidatorId) -> Self {
+        let unused = || Self { validator, vacant: true, ..Self::default() };
+        all.get(usize::from(validator)).cloned().unwrap_or_else(unused)
     }
 
     /// The names of whatever sets it apart.

@@ -25,7 +25,7 @@ pub async fn page(State(api): State<Api>) -> Response {
         let (validators, recent) = (ValidatorEntry::all(ledger), api.recent().clone());
         let clock = Clock::new(&api, &history);
         let body = html! {
-            section #progress { (progress(&status, &validators[usize::from(status.validator)])) }
+            section #progress { (progress(&status, &ValidatorEntry::among(&validators, status.validator))) }
             (changes::notice(ledger))
             section #open { h2 { "Open disputes" } (open_disputes(&api, &history, &clock)) }
             section #waiting {
@@ -86,10 +86,10 @@ fn open_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
                 tbody { @for (open, dispute) in disputes {
                     tr data-key=(dispute.number) {
                         td { (block_link(open.reference.shard, open.reference.slot)) }
-                        td { (quorum_bar(ledger.rules(), open.evidence.len())) }
+                        td { (quorum_bar(ledger.rules_of(open), open.evidence.len())) }
                         td {
-                            (open.evidence.len()) " in, " (ledger.rules().quorum()) " needed"
-                            @if open.evidence.len() >= ledger.rules().quorum() {
+                            (open.evidence.len()) " in, " (ledger.rules_of(open).quorum()) " needed"
+                            @if open.evidence.len() >= ledger.rules_of(open).quorum() {
                                 br; span.muted { (api.progress_of_open(history, open).summary) }
                             }
                         }

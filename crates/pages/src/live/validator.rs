@@ -28,7 +28,7 @@ pub async fn page(
     let (Ok(Path(validator)), Ok(Query(Paging { before }))) = (path, paging) else {
         return no_page(&api, &uri);
     };
-    if !api.node.settled().ledger.seats().contains(validator) {
+    if usize::from(validator) >= api.node.settled().ledger.seats().id_space() {
         return missing(&api, &format!("There is no validator {validator}."));
     }
     let content = api.history().and_then(|history| {
@@ -58,6 +58,7 @@ fn standing(
     let offences = ledger.offences().filter(|each| each.report.message.validator == validator);
     Ok(html! {
         h2 { "Validator " (validator) " " (badges(&entry, &down)) }
+        @if entry.vacant { p #vacant { "This seat is vacant. Its stake and work are those with which its last operator left, if it had one." } }
         (figures(&[
             ("Stake", thousands(entry.stake)),
             ("Ratio", entry.ratio_ppm.map_or("–".into(), ratio)),
@@ -94,8 +95,8 @@ fn standing(
             }
         }
         p.muted {
-            code { (history.succession().current().genesis().validators[usize::from(validator)].address) }
-            " · " a href={"/v1/validators/" (validator)} { "JSON" }
+            @if let Some(member) = history.succession().current().member(validator) { code { (member.address) } " · " }
+            a href={"/v1/validators/" (validator)} { "JSON" }
         }
     })
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{Api, wire::ValidatorEntry};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{ValidatorId, Work};
 use maud::{Markup, html};
 use std::collections::BTreeSet;
 
@@ -44,9 +44,18 @@ pub fn roster(
     down: &BTreeSet<ValidatorId>,
     now_us: u64,
 ) -> Markup {
-    let mut rows: Vec<_> = validators.iter().collect();
+    // A seat that has never had an operator has nothing to show.
+    let mut rows: Vec<_> = validators
+        .iter()
+        .filter(|it| !it.vacant || it.stake > 0 || it.work != Work::default())
+        .collect();
     rows.sort_by_key(|entry| {
-        (!down.contains(&entry.validator), entry.slashes == 0, entry.flags().next().is_none())
+        (
+            entry.vacant,
+            !down.contains(&entry.validator),
+            entry.slashes == 0,
+            entry.flags().next().is_none(),
+        )
     });
     html! {
         section #ratios { h2 { "Ratios" } (plot::ratios(validators, me)) }
@@ -76,6 +85,7 @@ pub fn roster(
 pub(super) fn badges(entry: &ValidatorEntry, down: &BTreeSet<ValidatorId>) -> Markup {
     html! {
         @if down.contains(&entry.validator) { span.badge.bad { "down" } " " }
+        @if entry.vacant { span.badge { "vacant" } " " }
         @for flag in entry.flags() { span.badge.warn { (flag) } " " }
     }
 }

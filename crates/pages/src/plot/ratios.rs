@@ -40,14 +40,14 @@ pub fn ratios(validators: &[ValidatorEntry], me: ValidatorId) -> Plot {
         }
         (axis(BOTTOM + 18.0, &ticks))
         @for (mark, colour, name, fits) in KINDS {
-            @let members: Vec<_> = validators.iter().filter(|entry| fits(entry)).collect();
+            @let members: Vec<_> = validators.iter().filter(|entry| !entry.vacant && fits(entry)).collect();
             @if !members.is_empty() {
                 @let () = legend.push((mark, colour, format!("{} {name}", members.len())));
                 @let size = if mark == Mark::Ring { radius + 2.5 } else { radius };
                 (dots(mark, colour, size, members.into_iter().filter_map(at)))
             }
         }
-        (dots(Mark::Ring, colour::INK, 9.0, at(&validators[usize::from(me)])))
+        (dots(Mark::Ring, colour::INK, 9.0, at(&ValidatorEntry::among(validators, me))))
     };
     legend.push((Mark::Ring, colour::INK, "this validator".into()));
     let description = "Every validator's ratio".into();
