@@ -15,6 +15,8 @@ mod margins;
 mod new_keys;
 mod orders;
 mod roster;
+mod seat_plays;
+mod seats;
 mod service;
 mod shards;
 mod stakes;

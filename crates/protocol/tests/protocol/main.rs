@@ -2,6 +2,7 @@ mod forgeries;
 mod genesis;
 mod histories;
 mod proofs;
+mod seats;
 mod statements;
 mod succession;
 mod vectors;

@@ -5,11 +5,11 @@ use lattice_protocol::{
     StakeProof, Succession, Work, WorkError, WorkProof,
 };
 
-fn newcomer(nth: u16) -> Secret {
+pub fn newcomer(nth: u16) -> Secret {
     Secret::test_newcomer(SEED, nth)
 }
 
-fn certify(header: &Header, view: u64, signers: &[(ValidatorId, Secret)]) -> Certificate {
+pub fn certify(header: &Header, view: u64, signers: &[(ValidatorId, Secret)]) -> Certificate {
     let message =
         VoteKind::Finalize.message(header.version, committee(4).id(), view, 11, &header.digest());
     let votes: Vec<_> = signers.iter().map(|(seat, key)| (*seat, key.vote(&message))).collect();
@@ -22,7 +22,7 @@ fn quorum_in(era: u64) -> [(ValidatorId, Secret); 3] {
     [held(0, 1), held(1, 2), held(2, 3)]
 }
 
-fn end_of(era: u64, changes: Vec<Change>) -> Handover {
+pub fn end_of(era: u64, changes: Vec<Change>) -> Handover {
     let (height, stakes, state) = (64 * (era + 1), HexBytes([6; 32]), HexBytes([7; 32]));
     let snapshot =
         Checkpoint { height, stakes, changes: Change::digest_of(&changes), state }.digest();
@@ -144,7 +144,7 @@ fn a_client_follows_shards_that_come_and_go_and_refuses_a_gap_in_their_numbers()
     assert_eq!(succession(&[]).extend(&[gap]), Err(ProofError::Changes(0)));
 }
 
-fn succession(handovers: &[Handover]) -> Succession {
+pub fn succession(handovers: &[Handover]) -> Succession {
     let mut succession = Succession::new(committee(4).into());
     succession.extend(handovers).unwrap();
     succession

@@ -63,6 +63,7 @@ fn vectors() -> Value {
         "stakes_of_era_2": stake_proof(),
         "work_after_a_change_of_shards": work_proof(),
         "unequal_stakes": { "stakes": staked.stakes, "network": staked.id() },
+        "resized": crate::seats::vectors(),
         "continued": crate::histories::vectors(),
         "seed": SEED,
         "validator_0_secret": secret(0).seed(),

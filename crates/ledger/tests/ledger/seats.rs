@@ -1,0 +1,275 @@
+//! Seats that are added and vacated (G6, G11, G12).
+
+use crate::{
+    changes::{approvals, arrivals, motion, propose, seat},
+    harness::*,
+    stakes::stake,
+};
+use lattice_ledger::{
+    Class, Denial, INITIAL_STAKE, Obstacle, Refusal, Standing, with_fitting_rules,
+};
+use lattice_protocol::*;
+
+/// The ledger checks no keys, and only needs those of each `nth` to differ.
+pub fn add_as(validator: ValidatorId, nth: u32) -> Change {
+    let key = |kind: u8| Digest::of(&[&[kind], &nth.to_be_bytes()]);
+    let identity = Identity {
+        signing_key: key(0),
+        voting_key: HexBytes(key(1).0.repeat(3).try_into().unwrap()),
+        link_key: key(2),
+        draw_key: key(3),
+        possession: <_>::default(),
+    };
+    Change::AddSeat { validator, identity, address: "new:1".into() }
+}
+
+pub fn add(validator: ValidatorId) -> Change {
+    add_as(validator, validator.into())
+}
+
+pub fn vacate(validator: ValidatorId) -> Change {
+    Change::VacateSeat { validator }
+}
+
+fn each(seats: impl IntoIterator<Item = ValidatorId>, change: fn(u16) -> Change) -> Vec<Change> {
+    seats.into_iter().map(change).collect()
+}
+
+impl Net {
+    /// With all its approvals, and the arrivals that there is room for.
+    fn agree(&mut self, by: ValidatorId, changes: &[Change]) -> Petition {
+        let motion = propose(self, by, changes).unwrap();
+        self.ledger.govern(1, &approvals(&motion, self.ledger.seats().ids()));
+        self.ledger.govern(1, &arrivals(&motion));
+        motion
+    }
+
+    /// Returns how many validators there are then.
+    fn end_era(&mut self) -> usize {
+        [63, 64, 65].into_iter().for_each(|height| _ = self.ledger.govern(height, &[]));
+        self.ledger.seats().count()
+    }
+
+    fn settle_in(&mut self) {
+        let novices = Vec::from_iter(self.ledger.novices());
+        let word = |&validator: &_| Petition::Custody(signed(Custody { validator }));
+        self.ledger.govern(1, &Vec::from_iter(novices.iter().map(word)));
+        self.greet(novices);
+    }
+
+    fn obstacle(&self) -> Option<Obstacle> {
+        self.ledger.obstacle(self.ledger.open_motions().next().unwrap())
+    }
+
+    fn lose(&mut self, dead: impl IntoIterator<Item = ValidatorId>) {
+        self.skip(dead);
+        self.wait(12);
+    }
+}
+
+#[test]
+fn a_set_grows_by_half_at_most_and_then_waits_for_its_newcomers_to_hold_the_history() {
+    let mut net = Net::new(4, 1, 1);
+    let too_many = Denial::TooManyNewcomers { most: 2, validators: 7 };
+    assert_eq!(propose(&mut net, 0, &each(4..7, add)), Err(too_many));
+    net.agree(0, &each(4..6, add));
+    let second = net.agree(1, &each(6..9, add));
+    assert_eq!((net.end_era(), net.ledger.rules().quorum()), (6, 4));
+    assert_eq!(net.ledger.wants_petition(&arrivals(&second)[0]), Err(Denial::TooManyNovices));
+    net.settle_in();
+    net.ledger.govern(1, &arrivals(&second));
+    assert_eq!(net.end_era(), 9);
+}
+
+#[test]
+fn six_hundred_become_nine_hundred_at_one_handover_and_lose_a_sixth_at_the_next() {
+    let mut net = Net::new(600, 3, 30);
+    for (change, count) in [(add as fn(_) -> _, 900), (vacate, 756)] {
+        for (by, changes) in (0..).zip(each(600..900, change).chunks(MAX_MOTION_CHANGES)) {
+            net.agree(by, changes);
+        }
+        assert_eq!(net.end_era(), count);
+        net.settle_in();
+    }
+    assert_eq!([net.end_era(), net.end_era()], [632, 600]);
+}
+
+#[test]
+fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
+    let mut net = Net::new(7, 1, 2);
+    for (changes, error) in [
+        (vec![add(6)], ChangeError::OccupiedSeat(6)),
+        (vec![add(9), add_as(9, 0)], ChangeError::OccupiedSeat(9)),
+        (vec![add(MAX_VALIDATORS)], ChangeError::SeatNumber),
+        (vec![vacate(7)], ChangeError::UnknownValidator(7)),
+        (vec![vacate(6); 2], ChangeError::UnknownValidator(6)),
+        (vec![vacate(6), stake(6, 0, 1)], ChangeError::UnknownValidator(6)),
+        (vec![vacate(4), vacate(5), seat(6, 0)], ChangeError::TooManySeats(2)),
+    ] {
+        assert_eq!(propose(&mut net, 0, &changes), Err(error.into()));
+    }
+    propose(&mut net, 1, &[add_as(1999, 0)]).unwrap();
+    net.agree(0, &[add(1999), stake(1999, 0, 5)]);
+    assert_eq!((net.ledger.open_motions().count(), net.end_era()), (0, 8));
+    assert_eq!([1998, 1999].map(|id| net.ledger.validator(id).stake), [0, INITIAL_STAKE + 5]);
+}
+
+#[test]
+fn a_validator_cannot_vacate_its_own_seat_alone() {
+    let mut net = Net::new(7, 1, 2);
+    propose(&mut net, 6, &[vacate(6)]).unwrap();
+    assert_eq!(net.end_era(), 7);
+}
+
+#[test]
+fn a_new_size_keeps_the_limits_on_the_rules_and_the_sampling_bound() {
+    for (validators, (backers, checkers), change, fitted) in [
+        (20, (1, 1), add(20), (1, 7)),
+        (1000, (3, 30), add(1000), (3, 32)),
+        (33, (3, 30), vacate(1), (3, 29)),
+        (7, (3, 2), vacate(1), (2, 2)),
+        (5, (3, 2), add(5), (2, 2)),
+    ] {
+        let mut net = Net::new(validators, backers, checkers);
+        let refusal = propose(&mut net, 0, std::slice::from_ref(&change));
+        assert!(matches!(refusal, Err(Denial::Change(ChangeError::Size(..)))), "{refusal:?}");
+        net.agree(0, &with_fitting_rules(net.ledger.rules(), vec![change]));
+        assert_ne!(net.end_era(), usize::from(validators));
+        assert_eq!((net.ledger.rules().backers, net.ledger.rules().checkers), fitted);
+    }
+    let mut net = Net::new(4, 1, 1);
+    let changes = with_fitting_rules(net.ledger.rules(), vec![vacate(1)]);
+    assert!(propose(&mut net, 0, &changes).unwrap_err().to_string().contains("from 4 to 2000"));
+}
+
+#[test]
+fn open_rules_are_dropped_once_another_size_makes_them_unsafe_and_never_undo_that_size() {
+    let mut net = Net::new(20, 1, 12);
+    let weak = propose(&mut net, 1, &[Change::Rules(rules(20, 1, 1))]).unwrap();
+    let sound = propose(&mut net, 2, &[Change::Rules(rules(20, 1, 10))]).unwrap();
+    net.agree(0, &[add(20)]);
+    assert_eq!(net.ledger.wants_petition(&approvals(&weak, 3..4)[0]), Err(Denial::UnknownMotion));
+    net.ledger.govern(1, &approvals(&sound, 0..20));
+    net.end_era();
+    assert_eq!(*net.ledger.rules(), rules(21, 1, 10));
+}
+
+#[test]
+fn the_living_keep_their_seats_while_no_quorum_would_stay_and_the_dead_do_not() {
+    let mut net = Net::new(10, 1, 2);
+    net.agree(0, &each(4..7, vacate));
+    // They die after the last approval.
+    net.lose(7..10);
+    assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Absent(vec![7, 8, 9]))));
+    net.agree(1, &each(7..10, vacate));
+    assert_eq!((net.end_era(), net.ledger.open_motions().count()), (7, 0));
+}
+
+#[test]
+fn a_set_does_not_shrink_until_it_has_room_for_its_novices_unless_those_go() {
+    let mut net = Net::new(4, 1, 1);
+    net.agree(0, &each(4..6, add));
+    net.end_era();
+    net.greet(4..6);
+    net.agree(0, &[vacate(3)]);
+    assert_eq!((net.end_era(), net.obstacle()), (6, Some(Obstacle::Novices(vec![4, 5]))));
+    net.agree(1, &[vacate(5)]);
+    assert_eq!([net.end_era(), net.end_era()], [5, 4]);
+}
+
+#[test]
+fn a_dispute_keeps_the_leavers_until_it_can_refute_its_objector_without_them() {
+    let mut net = Net::new(10, 1, 2);
+    let (block, _, objector) = net.disputed(Class::Short);
+    let missing = net.unreported(block);
+    net.agree(objector, &each(missing[..3].to_vec(), vacate));
+    assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Block { shard: 0, slot: 0 })));
+    net.report_all(&missing[..1], block, valid(400));
+    assert_eq!(net.end_era(), 7);
+    let verdict = net.report_all(&missing[3..], block, valid(400)).verdicts.remove(0);
+    assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
+}
+
+#[test]
+fn a_block_keeps_a_quorum_of_its_set_through_any_number_of_handovers() {
+    let mut net = Net::new(10, 1, 2);
+    let block = net.submit();
+    net.agree(0, &each(7..10, vacate));
+    net.agree(1, &each(5..7, vacate));
+    assert_eq!([net.end_era(), net.end_era()], [7, 7]);
+    assert_eq!(net.ledger.rules_of(net.open(block)).quorum(), 7);
+    assert_eq!(net.read_all(&[0, 1, 2, 3, 4, 5, 6], block, valid(400)).accepted.len(), 1);
+    assert_eq!(net.end_era(), 5);
+}
+
+#[test]
+fn a_leaver_answers_for_its_report_and_the_seats_next_operator_has_no_say_in_that_block() {
+    for is_added_again in [false, true] {
+        let mut net = Net::new(10, 1, 2);
+        let (block, backers, objector) = net.disputed(Class::Bad);
+        let (liar, bystander) = (backers[0], net.unreported(block)[0]);
+        net.agree(objector, &each([liar, bystander], vacate));
+        assert_eq!(net.end_era(), 8);
+        let mut refusal = Refusal::UnknownValidator;
+        if is_added_again {
+            net.agree(objector, &each([liar, bystander, 10], add));
+            (_, refusal) = (net.end_era(), Refusal::NoSay);
+        }
+        for entry in
+            [report(bystander, block, overrun()), read(10, block, overrun()), unable(10, block)]
+        {
+            assert_eq!(net.log_one(entry), Standing::Refused(refusal));
+        }
+        let closed = net.report_all(&net.unreported(block), block, overrun()).verdicts.pop();
+        let verdict = closed.unwrap_or_else(|| net.verdict_within(2));
+        let penalty = Penalty { validator: liar, side: Side::TooLow, lost: INITIAL_STAKE };
+        assert_eq!(verdict.penalties, Some(vec![penalty]));
+        let record = (net.ledger.validator(liar).stake, net.ledger.work(liar).reports);
+        assert_eq!(record, if is_added_again { (INITIAL_STAKE, 0) } else { (0, 1) });
+        assert_eq!(net.benched(liar), None);
+    }
+}
+
+#[test]
+fn a_leavers_approval_lapses_and_a_smaller_quorums_approvals_pass_a_motion() {
+    let mut net = Net::new(10, 1, 2);
+    for (by, approvers) in [(1, 0..5), (3, 3..9)] {
+        let raise = propose(&mut net, by, &[stake(by, 0, 1)]).unwrap();
+        net.ledger.govern(1, &approvals(&raise, approvers));
+    }
+    net.agree(0, &each(7..10, vacate));
+    net.end_era();
+    net.ledger.govern(128, &[]);
+    assert_eq!([1, 3].map(|id| net.ledger.validator(id).stake - INITIAL_STAKE), [1, 0]);
+}
+
+#[test]
+fn a_vacating_has_its_notice_and_goes_before_other_seats_own_motions() {
+    let mut net = Net::new(7, 1, 2);
+    let vacating = propose(&mut net, 0, &[vacate(6)]).unwrap();
+    net.ledger.govern(49, &approvals(&vacating, 0..7));
+    assert_eq!(net.end_era(), 7);
+    let moving = [Change::Address { validator: 1, address: "moved:1".into() }];
+    net.ledger.govern(127, &[motion(&net, 1, &moving)]);
+    for (height, changes) in [(128, [vacate(6)]), (192, moving)] {
+        net.ledger.govern(height, &[]);
+        assert_eq!(net.ledger.handover(), Some(&changes[..]));
+    }
+}
+
+#[test]
+fn an_added_seat_that_idles_or_lies_is_flagged_and_its_record_outlasts_it() {
+    let (mut net, [idler, liar, honest]) = (Net::new(7, 2, 5), [7, 12, 13]);
+    net.agree(0, &each([idler, liar, honest], add));
+    net.end_era();
+    net.settle_in();
+    for _ in 0..150 {
+        net.run_block(|by| (by != idler).then(|| valid(if by == liar { 100 } else { 900 })));
+    }
+    net.agree(0, &each([idler, liar], vacate));
+    assert_eq!(net.end_era(), 8);
+    for (id, work) in (0..).zip(net.ledger.all_work()) {
+        assert_eq!((work.idle, work.often_refuted), (id == idler, id == liar), "{id}");
+    }
+    assert!(net.ledger.work(honest).readings > 50);
+}
