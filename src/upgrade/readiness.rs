@@ -157,7 +157,14 @@ mod tests {
         MotionEntry {
             id: motion.id(),
             motion,
-            stage: Stage::Open { approvals: vec![validator], expires_us, awaited, novices },
+            stage: Stage::Open {
+                approvals: vec![validator],
+                expires_us,
+                awaited,
+                novices,
+                vacates_after: None,
+                obstacle: None,
+            },
         }
     }
 
