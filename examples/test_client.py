@@ -70,6 +70,16 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], verdict | edit)
 
+    def test_the_quorum_follows_seats_that_are_added_and_vacated(self) -> None:
+        genesis, resized = VECTORS["genesis"], VECTORS["resized"]
+        era = client.first_era(genesis)
+        client.verify(genesis, resized["verdict"], era)
+        seats = [seat for seat, key in enumerate(era.voting_keys) if key]
+        self.assertEqual(seats, resized["seats_by_era"][-1])
+        for name, forged in resized["forgeries"].items():
+            with self.subTest(name), self.assertRaisesRegex(client.ProofError, "not a quorum"):
+                client.verify(genesis, forged)
+
     def test_unequal_stakes_are_part_of_the_network_id(self) -> None:
         staked = VECTORS["unequal_stakes"]
         genesis = VECTORS["genesis"] | {"stakes": staked["stakes"]}

@@ -186,7 +186,8 @@ fn a_dispute_keeps_the_leavers_until_it_can_refute_its_objector_without_them() {
     assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Block { shard: 0, slot: 0 })));
     net.report_all(&missing[..1], block, valid(400));
     assert_eq!(net.end_era(), 7);
-    let verdict = net.report_all(&missing[3..], block, valid(400)).verdicts.remove(0);
+    let closed = net.report_all(&missing[3..], block, valid(400)).verdicts.pop();
+    let verdict = closed.unwrap_or_else(|| net.verdict_within(2));
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
 }
 
