@@ -4,7 +4,7 @@ use crate::petitions::fit_a_batch;
 use bytes::Bytes;
 use lattice_ledger::max_entries;
 use lattice_protocol::{
-    Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Rules,
+    Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Seats,
     Secret, Signature, Signed, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
@@ -150,7 +150,7 @@ impl Body {
         self.beacon.is_of(draw_key, committee.history(), view)
             && self.entries.len() <= max_entries(committee.rules())
             && !self.is_padded()
-            && self.skips_few_enough(committee.rules())
+            && self.skips_few_enough(committee.seats())
             && committee.verify_entries(&self.entries)
             && fit_a_batch(&self.petitions)
             && self.petitions.iter().all(|petition| committee.verify_petition(petition).is_ok())
@@ -161,9 +161,9 @@ impl Body {
         self.encoded_bytes > self.entries.len() * LONGEST_ENTRY_BYTES + MOST_OTHER_BYTES
     }
 
-    fn skips_few_enough(&self, rules: &Rules) -> bool {
-        self.skipped.len() <= rules.faulty()
-            && self.skipped.iter().all(|&validator| validator < rules.validators)
+    fn skips_few_enough(&self, seats: &Seats) -> bool {
+        self.skipped.len() <= seats.faulty()
+            && self.skipped.iter().all(|&validator| seats.contains(validator))
     }
 
     /// What seeds this height's draws.

@@ -34,7 +34,7 @@ impl SkipList {
     }
 
     pub fn skips(&self, validator: ValidatorId) -> bool {
-        self.bits[usize::from(validator / 8)] & (1 << (validator % 8)) != 0
+        self.bits.get(usize::from(validator / 8)).is_some_and(|it| it >> (validator % 8) & 1 == 1)
     }
 
     pub fn len(&self) -> usize {

@@ -140,7 +140,10 @@ impl Node {
         let Selection { mut entries, forgers, is_crowded } =
             pool.select(&parent.ledger, &parent.planner, limit, verify);
         forgers.into_iter().for_each(|peer| self.network.shun(peer, "forged an entry", now));
-        let (network, skipped) = (committee.history(), parent.planner.skipped());
+        let (network, seats) = (committee.history(), committee.seats());
+        // The plan for an era's last height may be of the seats before.
+        let skipped = parent.planner.skipped().iter().copied().filter(|&it| seats.contains(it));
+        let skipped = &Vec::from_iter(skipped.take(seats.faulty()));
         let (body, bytes) = loop {
             let bytes = Body::encode(
                 network,
