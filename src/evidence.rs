@@ -153,7 +153,7 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
     }
     if verdict.disputed {
         ensure!(
-            follows_from_reports(succession.rules_at(verdict.logged_us), verdict),
+            follows_from_reports(&succession.rules_of(verdict), verdict),
             "the verdict does not follow from its reports"
         );
     } else {

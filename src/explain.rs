@@ -92,7 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "there is no validator {validator}: they are 0 to {last}"
     );
     let interest = |verdict: &Verdict| {
-        let rules = succession.rules_at(verdict.logged_us);
+        let rules = &succession.rules_of(verdict);
         let is_benched = || bench_cause(rules, verdict, validator).is_some();
         (verdict.slashed.contains(&validator) || is_benched(), verdict.disputed)
     };
@@ -117,7 +117,7 @@ fn coverage(verdicts: &[ProvedVerdict]) -> (u64, u64) {
 
 impl Explanation {
     fn new(succession: &Succession, verdict: &Verdict, validator: ValidatorId) -> Self {
-        let rules = succession.rules_at(verdict.logged_us);
+        let rules = &succession.rules_of(verdict);
         let report = verdict.reports.iter().find(|report| report.validator == validator);
         let signer = report.and_then(|report| succession.signer_of(verdict, report));
         let holder = signer

@@ -78,7 +78,8 @@ impl Ledger {
             Change::VacateSeat { validator } => {
                 self.unseat(validator);
                 for block in self.open_references() {
-                    self.blocks.get_mut(&block).vacated.insert(validator);
+                    let rules = self.rules_for(&block).clone();
+                    self.blocks.get_mut(&block).vacate(rules, validator, self.now_us);
                 }
             }
             Change::Producer { shard, .. } => self.blocks.change_key(shard),
@@ -216,9 +217,10 @@ impl Ledger {
         Proposal::new(motion, open, &self.coming_rules())
     }
 
-    /// Those that were in force when it was logged.
-    pub fn rules_of(&self, open: &OpenBlock) -> &Rules {
-        former_at(&self.legacy.rules, open.logged_us).unwrap_or(&self.rules)
+    /// Those that were in force when it was logged, for as many validators as its set has now.
+    pub fn rules_of<'a>(&'a self, open: &'a OpenBlock) -> &'a Rules {
+        let former = || former_at(&self.legacy.rules, open.logged_us);
+        open.reduced_rules.as_deref().or_else(former).unwrap_or(&self.rules)
     }
 
     /// Those that vote in the next height.

@@ -175,7 +175,7 @@ fn check_size(motion: &Motion, coming: &(Rules, Seats)) -> Result<(), Denial> {
 }
 
 fn seats_vacated(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
-    motion.changes.iter().filter(|change| !change.gives_a_seat()).filter_map(Change::unseats)
+    motion.changes.iter().filter_map(Change::vacated)
 }
 
 fn seats_given(motion: &Motion) -> impl Iterator<Item = ValidatorId> {

@@ -3,9 +3,8 @@
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, on what the log shows then.
 
-use crate::{Class, Ledger, OpenBlock, OpenMotion};
-use lattice_protocol::{Change, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
-use lattice_rules::Claim;
+use crate::{Ledger, OpenBlock, OpenMotion};
+use lattice_protocol::{Change, SNAPSHOT_HEIGHTS, ValidatorId};
 use std::sync::Arc;
 
 /// Why an approved motion cannot vacate its seats as things stand.
@@ -17,18 +16,8 @@ pub enum Obstacle {
     Novices(Vec<ValidatorId>),
     #[error("no quorum would stay, since validators {0:?} are absent")]
     Absent(Vec<ValidatorId>),
-    #[error("the open block in slot {slot} of shard {shard} needs the leavers for its quorum")]
-    Block { shard: u16, slot: u32 },
-}
-
-/// What a member of a block's set can do for its quorum, the least first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Help {
-    None,
-    IfItReturns,
-    /// It counts for the turnout, but a quorum of others must refute it.
-    Opposes,
-    Full,
+    #[error("seats are being added, or a block from before that is still open")]
+    Growth,
 }
 
 impl Ledger {
@@ -59,47 +48,24 @@ impl Ledger {
     /// `None` too if it vacates no seat, or lacks approvals or arrivals.
     pub fn obstacle(&self, open: &OpenMotion) -> Option<Obstacle> {
         open.earliest_vacating()?;
-        let others = || self.governance.coming_changes().filter_map(Change::unseats);
-        let own = open.motion.changes.iter().filter_map(Change::unseats);
-        let leavers = Signers::from_iter(others().chain(own));
-        // Leavers are missing from the blocks that are open, and so use up the room for faults.
-        if others().next().is_some() && leavers.count() > self.seats.faulty() / 2 {
+        let changes = || self.governance.coming_changes().chain(&open.motion.changes);
+        if changes().filter_map(Change::unseats).count() > self.seats.faulty() {
             return Some(Obstacle::OtherLeavers);
+        }
+        // An open block would be left with a part of the new set, in which liars may be over a third.
+        let lacks_newcomers = |block: &OpenBlock| !self.seats.ids().all(|id| block.has_say(id));
+        let oldest = self.blocks.iter().min_by_key(|block| block.logged_us);
+        if changes().any(Change::adds_a_seat) || oldest.is_some_and(lacks_newcomers) {
+            return Some(Obstacle::Growth);
         }
         let novices = self.governance.novices_in_the_way(&open.motion, &self.rules);
         if !novices.is_empty() {
             return Some(Obstacle::Novices(novices));
         }
-        let absent = Signers::from_iter(self.seats.ids().filter(|&id| self.is_absent(id)));
-        let missed = Vec::from_iter(absent.iter().filter(|&id| !leavers.contains(id)));
-        let takes_the_living = leavers.iter().any(|id| !absent.contains(id));
-        if takes_the_living && leavers.count() + missed.len() > self.seats.faulty() {
-            return Some(Obstacle::Absent(missed));
-        }
-        let needy = self.blocks.iter().find(|block| self.needs(block, &leavers, &absent))?;
-        Some(Obstacle::Block { shard: needy.block.shard, slot: needy.block.slot })
-    }
-
-    /// Whether the leavers would take a quorum of any kind from the block.
-    fn needs(&self, open: &OpenBlock, leavers: &Signers, absent: &Signers) -> bool {
-        let rules = self.rules_of(open);
-        let opposes = |claim: Claim| match open.class {
-            Some(Class::Bad) => claim.is_in_time(rules),
-            _ => claim.is_objection(rules),
-        };
-        let counted = open.evidence.iter().filter(|&it| opposes(it.into())).map(|it| it.validator);
-        let opponents = Signers::from_iter(counted.chain(open.held.keys().copied()));
-        let help = |id| match open.has_reported(id) {
-            _ if opponents.contains(id) => Help::Opposes,
-            false if !open.has_say(id) => Help::None,
-            false if absent.contains(id) => Help::IfItReturns,
-            _ => Help::Full,
-        };
-        let all = Vec::from_iter(open.order.seats.ids().map(help));
-        let lost = Vec::from_iter(leavers.iter().filter(|&id| !open.has_reported(id)).map(help));
-        [Help::IfItReturns, Help::Opposes, Help::Full].into_iter().any(|least| {
-            let count = |helps: &[Help]| helps.iter().filter(|&&help| help >= least).count();
-            (rules.quorum()..rules.quorum() + count(&lost)).contains(&count(&all))
-        })
+        let staying = self.seats.after(changes());
+        let absent = Vec::from_iter(staying.ids().filter(|&id| self.is_absent(id)));
+        let mut leavers = open.motion.changes.iter().filter_map(Change::unseats);
+        let is_harmful = absent.len() > staying.faulty() && leavers.any(|id| !self.is_absent(id));
+        is_harmful.then_some(Obstacle::Absent(absent))
     }
 }

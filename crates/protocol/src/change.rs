@@ -53,6 +53,10 @@ pub enum ChangeError {
     Repeated,
     #[error("a motion that names a release holds no other change")]
     SwitchNotAlone,
+    #[error(
+        "one motion cannot both add and vacate seats; make two, or give a seat to its new operator"
+    )]
+    AddsAndVacates,
     #[error("one motion may vacate or give away at most {0} seats, so that a quorum stays")]
     TooManySeats(usize),
     #[error("there is no validator {0} in this network")]
@@ -167,6 +171,14 @@ impl Change {
     /// Whether it brings a new operator.
     pub fn gives_a_seat(&self) -> bool {
         matches!(self, Self::Seat { .. } | Self::AddSeat { .. })
+    }
+
+    pub fn adds_a_seat(&self) -> bool {
+        matches!(self, Self::AddSeat { .. })
+    }
+
+    pub fn vacated(&self) -> Option<ValidatorId> {
+        if let Self::VacateSeat { validator } = *self { Some(validator) } else { None }
     }
 
     /// The seat whose operator it sends away.
@@ -353,7 +365,7 @@ impl Motion {
 
     /// Whether it vacates a seat.
     pub fn vacates(&self) -> bool {
-        self.changes.iter().any(|change| matches!(change, Change::VacateSeat { .. }))
+        self.changes.iter().any(|change| change.vacated().is_some())
     }
 
     /// What each of its new operators must sign, with the address at which it is expected.
@@ -377,11 +389,13 @@ impl Motion {
             Err(ChangeError::Repeated)
         } else if self.changes.len() > 1 && Release::named_by(&self.changes).is_some() {
             Err(ChangeError::SwitchNotAlone)
+        } else if self.vacates() && self.changes.iter().any(Change::adds_a_seat) {
+            Err(ChangeError::AddsAndVacates)
         } else if self.changes.iter().filter_map(Change::unseats).count() > most_seats {
             Err(ChangeError::TooManySeats(most_seats))
         } else {
             // It may set the stake of a seat that it adds.
-            let seats = seats.after(self.changes.iter().filter(|change| change.gives_a_seat()));
+            let seats = seats.after(self.changes.iter().filter(|change| change.adds_a_seat()));
             self.changes.iter().try_for_each(|change| change.fits(rules, &seats))
         }
     }

@@ -30,10 +30,11 @@ struct Operator {
     is_down: bool,
 }
 
-/// An open block, as it was logged.
+/// An open block.
 struct Case {
+    logged_under: Rules,
     rules: Rules,
-    /// Less those who have been vacated since without a report.
+    /// Those seated at its logging, less those who were vacated without a report.
     judges: BTreeSet<ValidatorId>,
     counted: BTreeMap<ValidatorId, Reading>,
 }
@@ -43,6 +44,7 @@ struct Play<'a> {
     net: Net,
     seated: BTreeMap<ValidatorId, Operator>,
     cases: BTreeMap<BlockRef, Case>,
+    handovers: Vec<Handover>,
     tally: &'a mut Tally,
 }
 
@@ -156,7 +158,7 @@ impl Play<'_> {
             let rules =
                 Rules { validators: self.seated.len() as u16, ..self.net.ledger.rules().clone() };
             let (judges, counted) = (self.seated.keys().copied().collect(), BTreeMap::new());
-            self.cases.insert(block, Case { rules, judges, counted });
+            self.cases.insert(block, Case { logged_under: rules.clone(), rules, judges, counted });
         }
         for read in &effects.read {
             assert!(self.cases[&read.block].judges.contains(&read.validator));
@@ -170,10 +172,12 @@ impl Play<'_> {
     }
 
     fn judge(&mut self, verdict: &Verdict) {
-        let Case { rules, counted, .. } = &self.cases.remove(&verdict.block()).unwrap();
+        let Case { logged_under, rules, counted, .. } =
+            &self.cases.remove(&verdict.block()).unwrap();
         let Verdict { reports, slashed, decision, alarm, disputed: true, .. } = verdict else {
             return assert_eq!(verdict.slashed, [0; 0]);
         };
+        assert_eq!(logged_under.judging(verdict, &self.handovers), *rules, "what a client finds");
         let quorum = quorum(rules.validators.into());
         assert_eq!(reports.len(), counted.len(), "P4");
         assert_eq!(reports.len() < quorum, *alarm == Some(Alarm::NoQuorum), "P3");
@@ -194,7 +198,7 @@ impl Play<'_> {
                 assert_eq!(is_slashed, claim.is_objection(rules), "P3");
             }
         }
-        let (then, now) = (usize::from(rules.validators), self.seated.len());
+        let (then, now) = (usize::from(logged_under.validators), self.seated.len());
         self.note("slashed by a larger set", !slashed.is_empty() && then > now);
         self.note("slashed by a smaller set", !slashed.is_empty() && then < now);
         self.note("accepted by another set", *decision == Decision::Accept && then != now);
@@ -213,7 +217,8 @@ impl Play<'_> {
             }
             self.seated.remove(&seat).unwrap();
             let unreported = self.cases.values_mut().filter(|it| !it.counted.contains_key(&seat));
-            unreported.for_each(|case| _ = case.judges.remove(&seat));
+            unreported
+                .for_each(|case| case.rules.validators -= u16::from(case.judges.remove(&seat)));
         }
         let (count, rules) = (self.seated.len(), ledger.rules());
         let faulty = count - quorum(count);
@@ -225,9 +230,23 @@ impl Play<'_> {
         assert!(rules.validate().is_ok() && usize::from(accepting_margin(rules)) > faulty);
         assert!(ledger.skip_lists().all(|list| list.len() <= faulty));
         assert!(ledger.validators().iter().filter(|it| !it.may_vouch()).count() <= faulty);
+        // A block's set holds all of some era's, so any quorum of that era can close it.
+        let is_whole = |case: &Case| self.seated.keys().all(|id| case.judges.contains(id));
         assert!(
-            self.cases.values().all(|it| it.judges.len() >= quorum(it.rules.validators.into()))
+            changes.iter().all(|it| it.vacated().is_none()) || self.cases.values().all(is_whole)
         );
+        let header = Header { time_us: ledger.now_us(), ..Header::default() };
+        let (view, parent_view, signers, signature, stakes, state) = <_>::default();
+        let certificate = Certificate { signers, signature };
+        self.handovers.push(Handover {
+            header,
+            view,
+            parent_view,
+            certificate,
+            stakes,
+            state,
+            changes: changes.to_vec(),
+        });
         for (&id, _) in self.seated.iter().filter(|(id, _)| !stayers.contains(id)) {
             assert_eq!((ledger.validator(id).stake, ledger.work(id).readings), (INITIAL_STAKE, 0));
         }
@@ -245,7 +264,14 @@ fn the_promises_and_the_limits_hold_at_every_size_on_any_way() {
         let count = *[4, 5, 7, 10, 15, 20].choose(&mut rng).unwrap();
         let net = Net::new(count, count / 4, rng.random_range(1..=count - count / 4));
         let seated = (0..count).map(|id| (id, Operator::default())).collect();
-        let mut play = Play { rng, net, seated, cases: BTreeMap::new(), tally: &mut tally };
+        let mut play = Play {
+            rng,
+            net,
+            seated,
+            cases: BTreeMap::new(),
+            handovers: Vec::new(),
+            tally: &mut tally,
+        };
         (1..=HEIGHTS).for_each(|height| play.step(height, (seed + 2 * height / HEIGHTS) % 2 == 0));
     }
     println!("{tally:#?}");

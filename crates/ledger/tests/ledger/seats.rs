@@ -82,16 +82,15 @@ fn a_set_grows_by_half_at_most_and_then_waits_for_its_newcomers_to_hold_the_hist
 }
 
 #[test]
-fn six_hundred_become_nine_hundred_at_one_handover_and_lose_a_sixth_at_the_next() {
+fn six_hundred_become_nine_hundred_at_one_handover_and_six_hundred_at_the_next() {
     let mut net = Net::new(600, 3, 30);
-    for (change, count) in [(add as fn(_) -> _, 900), (vacate, 756)] {
+    for (change, count) in [(add as fn(_) -> _, 900), (vacate, 600)] {
         for (by, changes) in (0..).zip(each(600..900, change).chunks(MAX_MOTION_CHANGES)) {
             net.agree(by, changes);
         }
         assert_eq!(net.end_era(), count);
         net.settle_in();
     }
-    assert_eq!([net.end_era(), net.end_era()], [632, 600]);
 }
 
 #[test]
@@ -101,6 +100,7 @@ fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
         (vec![add(6)], ChangeError::OccupiedSeat(6)),
         (vec![add(9), add_as(9, 0)], ChangeError::OccupiedSeat(9)),
         (vec![add(MAX_VALIDATORS)], ChangeError::SeatNumber),
+        (vec![vacate(6), add(7)], ChangeError::AddsAndVacates),
         (vec![vacate(7)], ChangeError::UnknownValidator(7)),
         (vec![vacate(6); 2], ChangeError::UnknownValidator(6)),
         (vec![vacate(6), stake(6, 0, 1)], ChangeError::UnknownValidator(6)),
@@ -178,29 +178,41 @@ fn a_set_does_not_shrink_until_it_has_room_for_its_novices_unless_those_go() {
 }
 
 #[test]
-fn a_dispute_keeps_the_leavers_until_it_can_refute_its_objector_without_them() {
+fn a_quorum_of_those_who_stay_closes_a_dispute_and_a_leaver_counts_only_with_its_report() {
     let mut net = Net::new(10, 1, 2);
     let (block, _, objector) = net.disputed(Class::Short);
     let missing = net.unreported(block);
-    net.agree(objector, &each(missing[..3].to_vec(), vacate));
-    assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Block { shard: 0, slot: 0 })));
     net.report_all(&missing[..1], block, valid(400));
-    assert_eq!(net.end_era(), 7);
-    let closed = net.report_all(&missing[3..], block, valid(400)).verdicts.pop();
-    let verdict = closed.unwrap_or_else(|| net.verdict_within(2));
+    net.agree(objector, &each(missing[..3].to_vec(), vacate));
+    assert_eq!((net.end_era(), net.ledger.rules_of(net.open(block)).validators), (7, 8));
+    // With the backer, these are five of the seven.
+    net.report_all(&missing[3..7], block, valid(400));
+    let verdict = net.verdict_within(2);
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![objector]));
 }
 
 #[test]
-fn a_block_keeps_a_quorum_of_its_set_through_any_number_of_handovers() {
+fn a_quorum_of_the_last_set_closes_a_block_that_has_outlived_two_vacatings() {
     let mut net = Net::new(10, 1, 2);
     let block = net.submit();
     net.agree(0, &each(7..10, vacate));
     net.agree(1, &each(5..7, vacate));
-    assert_eq!([net.end_era(), net.end_era()], [7, 7]);
-    assert_eq!(net.ledger.rules_of(net.open(block)).quorum(), 7);
-    assert_eq!(net.read_all(&[0, 1, 2, 3, 4, 5, 6], block, valid(400)).accepted.len(), 1);
-    assert_eq!(net.end_era(), 5);
+    assert_eq!([net.end_era(), net.end_era()], [7, 5]);
+    let closed = net.read_all(&[0, 1, 2, 3], block, valid(400)).verdicts.pop();
+    assert_eq!(closed.unwrap_or_else(|| net.verdict_within(12)).decision, Decision::Accept);
+}
+
+#[test]
+fn no_seat_is_vacated_under_a_block_in_which_newcomers_have_no_say() {
+    let mut net = Net::new(10, 1, 2);
+    let block = net.submit();
+    net.agree(0, &each(7..10, vacate));
+    net.agree(1, &[add(10)]);
+    assert_eq!((net.obstacle(), net.end_era()), (Some(Obstacle::Growth), 11));
+    net.settle_in();
+    assert_eq!((net.obstacle(), net.end_era()), (Some(Obstacle::Growth), 11));
+    net.read_all(&net.order(block), block, valid(400));
+    assert_eq!(net.end_era(), 8);
 }
 
 #[test]
