@@ -98,6 +98,7 @@ impl Play<'_> {
     /// Many of these are refused.
     fn any_motion(&mut self, ledger: &Ledger, grows: bool) -> Petition {
         let rng = &mut self.rng;
+        let grows = grows == rng.random_bool(0.85);
         let change = |rng: &mut ChaCha8Rng| {
             let free = (0..ID_SPACE).filter(|id| !self.seated.contains_key(id)).take(8).choose(rng);
             let taken = *self.seated.keys().choose(rng).unwrap();
@@ -105,7 +106,7 @@ impl Play<'_> {
                 (0, Change::AddSeat { identity, address, .. }) => {
                     Change::Seat { validator: taken, identity, address }
                 }
-                (lot, added) if grows == (lot > 1) => added,
+                (_, added) if grows => added,
                 _ => vacate(taken),
             }
         };
@@ -131,8 +132,10 @@ impl Play<'_> {
     }
 
     fn step(&mut self, height: u64, grows: bool) {
+        let frailty = if height / SNAPSHOT_HEIGHTS % 5 == 3 { 0.015 } else { 0.001 };
         for operator in self.seated.values_mut() {
-            operator.is_down ^= self.rng.random_bool(if operator.is_down { 0.015 } else { 0.001 });
+            operator.is_down ^=
+                self.rng.random_bool(if operator.is_down { 0.015 } else { frailty });
         }
         // A liar is soon benched, so one turns just before each handover.
         let liars = self.seated.values().filter(|it| it.lies).count();

@@ -2,6 +2,7 @@
 
 use super::{
     Content, block_path, frame,
+    judging::rules_of,
     progress::timeline,
     search::{missing, no_page},
     validator_link,
@@ -21,7 +22,7 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause, word},
 };
 use lattice_ledger::{Ledger, OpenBlock, Vote};
-use lattice_protocol::{Alarm, Evidence, Verdict};
+use lattice_protocol::{Alarm, Evidence, Rules, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -43,12 +44,12 @@ pub async fn picture(
     State(api): State<Api>,
     Path((shard, slot)): Path<(u16, u32)>,
 ) -> Result<Response, ErrorBody> {
-    let verdict = api.history()?.find(shard, slot)?.filter(|verdict| verdict.disputed);
+    let history = api.history()?;
+    let verdict = history.find(shard, slot)?.filter(|verdict| verdict.disputed);
     let verdict = verdict.ok_or_else(|| {
         ErrorCode::NotFound.because(format!("shard {shard}, slot {slot} has no closed dispute"))
     })?;
-    let svg =
-        plot::dispute(api.node.succession().rules_at(verdict.logged_us), &verdict.reports).file();
+    let svg = plot::dispute(&rules_of(&history, &verdict)?, &verdict.reports).file();
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
 }
 
@@ -70,7 +71,7 @@ fn content(
     }
     let verdict = history.verdict_of_logged(shard, slot)?;
     let progress = api.progress_of_verdict(&verdict);
-    Ok(Content::fixed(closed(history, title, &verdict, &progress)))
+    Ok(Content::fixed(closed(history, &rules_of(history, &verdict)?, title, &verdict, &progress)))
 }
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock, progress: &Progress) -> Markup {
@@ -110,8 +111,13 @@ fn successors(history: &History, verdict: &Verdict) -> Markup {
     }
 }
 
-fn closed(history: &History, title: &str, verdict: &Verdict, progress: &Progress) -> Markup {
-    let rules = history.succession().rules_at(verdict.logged_us);
+fn closed(
+    history: &History,
+    rules: &Rules,
+    title: &str,
+    verdict: &Verdict,
+    progress: &Progress,
+) -> Markup {
     let Verdict { shard, slot, .. } = *verdict;
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),

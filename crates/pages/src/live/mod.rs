@@ -6,6 +6,7 @@ mod changes;
 mod clock;
 mod frame;
 mod history;
+mod judging;
 mod overview;
 mod progress;
 mod search;

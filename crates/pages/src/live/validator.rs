@@ -3,6 +3,7 @@
 use super::{
     Clock, Content, block_link, frame,
     history::{Paging, paged_disputes},
+    judging::rules_of,
     search::{missing, no_page},
     validator_link,
     validators::{badges, bench_end},
@@ -72,7 +73,7 @@ fn standing(
                 ", because it " (benched_for(bench.cause)) ", "
                 (clock.ago(bench.since_us))
                 @for verdict in disputes_closed_at(history, bench.since_us)? {
-                    @if Dispute::new(history.succession().rules_at(verdict.logged_us), &verdict, validator_link).goes_against(validator) {
+                    @if Dispute::new(&rules_of(history, &verdict)?, &verdict, validator_link).goes_against(validator) {
                         ", in the dispute over " (block_link(verdict.shard, verdict.slot))
                     }
                 }
@@ -174,12 +175,14 @@ fn slashes(
         table {
             (headings(&["Block", "Reported", "Why", "Stake lost", "When"]))
             tbody { @for verdict in verdicts {
-                @let dispute = Dispute::new(history.succession().rules_at(verdict.logged_us), verdict, validator_link);
-                @if let Some(report) = dispute.report_of(validator) {
+                @if let Some(report) = verdict.reports.iter().find(|it| it.validator == validator) {
                     tr data-key=(verdict.sequence) {
                         td { (block_link(verdict.shard, verdict.slot)) }
                         td { (claim(report)) " " span.muted { (word(&report.role)) } }
-                        td { (dispute.slashed_for(report).unwrap_or_default()) }
+                        td { @match rules_of(history, verdict) {
+                            Ok(rules) => (Dispute::new(&rules, verdict, validator_link).slashed_for(report).unwrap_or_default()),
+                            Err(damage) => (damage),
+                        } }
                         td { (stake_lost(verdict, validator)) }
                         td { (clock.ago(verdict.closed_us)) }
                     }
