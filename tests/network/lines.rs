@@ -21,10 +21,14 @@ fn the_simulator_foretells_a_run_on_distant_sites_within_a_quarter() {
     let mut run = Run::start(&scenario, &folder.path().join("run"), &[]);
     run.expect_exit(Some(0));
     let (real, simulated) = (run.json("summary.json"), simulate(&scenario));
-    for pointer in ["/undisputed_wait_s/p50", "/height_s"] {
+    for pointer in ["/undisputed_wait_s/p50", "/height_s", "/height_parts/finality_ms"] {
         let [real, simulated] = [&real, &simulated].map(|summary| figure(summary, pointer));
         assert!((simulated / real - 1.0).abs() <= 0.25, "{pointer}: {simulated} for {real}");
     }
+    let parts = ["pause", "failed", "travel", "vote", "quorum"];
+    let parts_ms = parts.map(|part| figure(&real, &format!("/height_parts/{part}_ms")));
+    let explained = parts_ms.iter().sum::<f64>() / 1000.0 / figure(&real, "/height_s");
+    assert!((0.9..1.1).contains(&explained), "{parts_ms:?} are {explained} of a height");
 }
 
 /// The mean traffic is a tenth of these uplinks, but a proposal's copies are several times their queues.

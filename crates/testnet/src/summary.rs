@@ -1,10 +1,12 @@
 //! A run's figures: `summary.json`, and the text that is printed.
 
+mod breakdown;
 mod figures;
 mod floods;
 mod period;
 mod text;
 
+pub use breakdown::{Breakdown, Traffic};
 pub use figures::{ByRole, Headroom, Spread, Waits};
 pub use floods::Floods;
 pub use period::Period;
@@ -14,7 +16,7 @@ use crate::{
     audit::{self, Answers, Audit, Promise, is_lie},
     availability::time_with_quorum,
     plan::Truth,
-    records::{Records, Usage},
+    records::{HeightTimes, Records, Usage},
 };
 use figures::{closest_honest_report, estimate_bias, estimate_shift, round, seconds_estimated};
 use lattice_protocol::Alarm;
@@ -45,6 +47,9 @@ pub struct Summary {
     /// The mean time from one height to the next.
     #[serde(default)]
     pub height_s: Option<f64>,
+    /// Null for a simulation without lines.
+    #[serde(default)]
+    pub height_parts: Option<HeightTimes>,
     pub alarms: BTreeMap<String, usize>,
     /// Seconds without a connected quorum. The waits include them.
     pub outage_s: f64,
@@ -110,6 +115,8 @@ pub struct Summary {
     pub protocol_cpu_cores: Option<f64>,
     pub lane_cpu_cores: Option<f64>,
     pub rss_mib_max: Option<f64>,
+    #[serde(default)]
+    pub breakdown: Option<Breakdown>,
     /// All but execution. This and the next four are null for a simulation without lines.
     pub node_cpu_ms_per_s: Option<Spread>,
     pub node_sent_kib_per_s: Option<Spread>,
@@ -216,6 +223,8 @@ impl Summary {
             minutes: (0..(duration_s / 60.0).ceil() as u32).map(minute).map(period).collect(),
             floods: Floods::of(&outcomes, &attacks, 0.0..duration_s),
             height_s: measured.heights.map(|heights| round(measured.end_s / heights.max(1) as f64)),
+            height_parts: measured.height_times,
+            breakdown: measured.strain.as_ref().map(Breakdown::of),
             alarms: count_alarms(records),
             outage_s: round(measured.end_s - time_with_quorum(&outages, 0.0..measured.end_s)),
             longest_wait_s: audit::longest_wait_s(records).map(round),

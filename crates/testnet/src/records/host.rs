@@ -1,6 +1,8 @@
 //! What test validators note about themselves, since no node's API tells it.
 
-use super::{BlockCounts, Costs, Flow, Measurements, Peaks, files};
+use super::{
+    BlockCounts, Costs, Counts, Flow, HostLoad, Measurements, Peaks, Step, Strain, Views, files,
+};
 use anyhow::{Context, Result};
 use lattice_protocol::{ValidatorId, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -26,7 +28,7 @@ pub struct HeightLine {
 }
 
 /// A line of `traffic.jsonl`.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct TrafficLine {
     pub validator: ValidatorId,
     pub second: u64,
@@ -36,6 +38,12 @@ pub struct TrafficLine {
     pub dropped: u64,
     /// Whether it sent a certificate to all.
     pub certified: bool,
+    pub counts: Counts,
+    /// Each with its view, and the scenario's time in milliseconds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub steps: Vec<(u64, Step, u64)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host: Option<HostLoad>,
 }
 
 /// A file to which all the validators of a host append.
@@ -71,6 +79,8 @@ pub struct HostFigures {
     entries_by_height: BTreeMap<u64, BlockCounts>,
     peaks: Peaks,
     dropped: u64,
+    views: Views,
+    strain: Strain,
 }
 
 impl HostFigures {
@@ -91,6 +101,15 @@ impl HostFigures {
             let flows = lines.iter().map(|line| (line.validator, line.flow));
             figures.peaks.add_second(lines[0].second, flows, &certified);
         }
+        for line in &traffic {
+            figures.strain.counts.add(&line.counts);
+            line.steps
+                .iter()
+                .for_each(|&(view, step, at_ms)| figures.views.note(view, step, at_ms));
+        }
+        let loads = || traffic.iter().filter_map(|line| line.host);
+        let ends = loads().min_by_key(|it| it.ticks).zip(loads().max_by_key(|it| it.ticks));
+        figures.strain.hosts.extend(ends.map(|(first, last)| last.since(first)));
         Ok(figures)
     }
 
@@ -100,6 +119,8 @@ impl HostFigures {
         self.entries_by_height.extend(other.entries_by_height);
         self.peaks.raise_to(other.peaks);
         self.dropped += other.dropped;
+        self.views.add(other.views);
+        self.strain.add(other.strain);
     }
 
     /// Executions are scaled up to all `validators`, in case a host has not been heard.
@@ -116,6 +137,7 @@ impl HostFigures {
         };
         measurements.heights = Some(self.entries_by_height.len() as u64);
         (measurements.peaks, measurements.dropped) = (Some(self.peaks), Some(self.dropped));
+        (measurements.height_times, measurements.strain) = (self.views.times(), Some(self.strain));
     }
 }
 
@@ -130,7 +152,14 @@ mod tests {
         for (second, sent) in (0..).zip([[90, 50, 2, 1], [7, 3, 3, 3], [0; 4], [60, 4, 4, 4]]) {
             for (validator, sent) in (0..).zip(sent) {
                 let (flow, certified) = (Flow { sent, received: 0 }, (validator, second) == (0, 1));
-                log.append(&TrafficLine { validator, second, flow, dropped: 1, certified });
+                log.append(&TrafficLine {
+                    validator,
+                    second,
+                    flow,
+                    dropped: 1,
+                    certified,
+                    ..<_>::default()
+                });
             }
         }
         io::Write::write_all(&mut log.0, b"{\"validator\":").unwrap();

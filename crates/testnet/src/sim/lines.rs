@@ -14,7 +14,10 @@ use super::{
     micros,
     network::{Network, Offer, Opening, Term},
 };
-use crate::{plan::Plan, records::Measurements};
+use crate::{
+    plan::Plan,
+    records::{Measurements, Step, Views},
+};
 use collecting::{Certified, Collection};
 use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
@@ -53,6 +56,9 @@ pub(super) struct Lines {
     /// What the next leader spends on asking for locks, after a failed term.
     poll_us: u64,
     patience: Patience,
+    /// It counts those that fail too.
+    view: u64,
+    views: Views,
 }
 
 fn keep_sooner(time_us: &mut Option<u64>, other_us: Option<u64>) {
@@ -79,15 +85,26 @@ impl Lines {
             final_us: 0,
             poll_us: 0,
             patience: Patience::new(),
+            view: 0,
+            views: Views::default(),
         }
     }
 
     fn begin_view(&mut self, all: &[Condition]) {
         all.clone_into(&mut self.wires.conditions);
         self.present = self.wires.everyone().filter(|&it| self.wires.is_up(it)).collect();
-        self.poll_us = 0;
+        (self.view, self.poll_us) = (self.view + 1, 0);
         let voter = self.someone();
         self.patience.measure(self.wires.usual_round_trip_us(voter));
+    }
+
+    /// Notes the median of these times.
+    fn note(&mut self, step: Step, times_us: impl IntoIterator<Item = u64>) {
+        let mut times_us = Vec::from_iter(times_us);
+        let middle = times_us.len() / 2 + 1;
+        if let Some(at_us) = nth_soonest(&mut times_us, middle) {
+            self.views.note(self.view, step, at_us / 1000);
+        }
     }
 
     /// Anyone, while nobody takes part.
@@ -132,7 +149,12 @@ impl Lines {
         };
         let notarized = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
         self.signers = votes.voters(wires, notarized.at_us);
-        Some((notarized, seen_us(&mut spread)))
+        let seen_us = seen_us(&mut spread);
+        self.note(Step::Proposed, [now_us]);
+        self.note(Step::Heard, spread.first_pieces_us());
+        self.note(Step::Voted, votes.cast_us.into_iter().flatten());
+        self.note(Step::Notarized, [notarized.at_us]);
+        Some((notarized, seen_us))
     }
 
     /// A validator that the proposal has missed fetches it from a signer, once it has the certificate.
@@ -162,6 +184,7 @@ impl Lines {
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
         // A later height's finalization covers one that fails, or that misses the watched nodes.
         let Some(Certified { at_us, known_us }) = finalized else { return until_us };
+        self.note(Step::Finalized, [at_us]);
         let watched = (0..WATCHED_NODES).filter_map(|_| known_us[usize::from(self.someone())]);
         watched.min().unwrap_or(at_us + micros(BRISK_VIEW))
     }
@@ -301,5 +324,6 @@ impl Network for Lines {
 
     fn enter_usage(&mut self, measurements: &mut Measurements) {
         self.wires.meter.enter(measurements);
+        measurements.height_times = self.views.times();
     }
 }

@@ -1,7 +1,7 @@
 //! A summary as it is printed.
 
-use super::{ByRole, Period, Spread, Summary, Waits};
-use crate::records::{BlockRecord, Records};
+use super::{Breakdown, ByRole, Period, Spread, Summary, Waits};
+use crate::records::{BlockRecord, HeightTimes, Records};
 use lattice_api::wire::word;
 use lattice_protocol::Verdict;
 use std::fmt::{self, Display};
@@ -65,6 +65,14 @@ impl Display for ByRole {
     }
 }
 
+impl Display for HeightTimes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { pause_ms, failed_ms, travel_ms, vote_ms, quorum_ms, finality_ms } = self;
+        write!(f, "pause {pause_ms}, travel {travel_ms}, vote {vote_ms}, quorum {quorum_ms}, ")?;
+        write!(f, "failed views {failed_ms}; final {finality_ms} later")
+    }
+}
+
 fn p99s(period: &Period) -> String {
     let [disputed, undisputed] = [period.disputed_wait_s, period.undisputed_wait_s]
         .map(|waits| or_dash(waits.map(|waits| format!("{:.1} s", waits.p99))));
@@ -82,7 +90,11 @@ impl Summary {
     /// The figures, each with its label.
     pub(crate) fn rows(&self) -> impl Iterator<Item = (&'static str, String)> {
         let (network, process) = (self.network_rows().into_iter(), self.process_rows().into_iter());
-        self.outcome_rows().into_iter().chain(network.flatten()).chain(process.flatten())
+        (self.outcome_rows().into_iter())
+            .chain(self.height_parts.map(|parts| ("A height's parts, ms", parts.to_string())))
+            .chain(network.flatten())
+            .chain(self.breakdown.into_iter().flat_map(Breakdown::rows))
+            .chain(process.flatten())
     }
 
     fn longest_waits(&self) -> String {

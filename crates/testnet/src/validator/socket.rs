@@ -1,7 +1,7 @@
 //! The scenario's lines, `partition` and `lag`, done to what a validator sends.
 
 use super::{TrafficMeter, uplink::Queue};
-use crate::{machine::Clock, plan::Plan, scenario::Kind};
+use crate::{machine::Clock, plan::Plan, records::Count, scenario::Kind};
 use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Member, ValidatorId};
 use rand::RngExt;
@@ -86,6 +86,11 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
                     return;
                 }
             }
+            if let Some(meter) = &self.meter {
+                let (sends, overdue) = (next.get().len() as u64, next.key().elapsed());
+                meter.count(Count::DelayedSends, sends, (self.clock)());
+                meter.count(Count::OverdueUs, sends * overdue.as_micros() as u64, (self.clock)());
+            }
             for (to, datagrams) in next.remove() {
                 self.delayed_bytes -= datagrams.len();
                 self.inner.send(to, &datagrams);
@@ -99,23 +104,24 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
         let time = (self.clock)();
         let (delay, arriving) = self.path(to, time);
         if delay.is_zero() && arriving == 1.0 && self.uplink.is_none() {
-            self.meter.iter().for_each(|meter| meter.note_sent(datagrams.len(), time));
+            self.meter
+                .iter()
+                .for_each(|meter| meter.note_sent(datagrams.len(), datagrams.len(), time));
             return self.inner.send(to, datagrams);
         }
         let (now, mut bursts) = (Instant::now(), Vec::<(Instant, Vec<u8>)>::new());
+        let mut taken = 0;
         for datagram in datagrams.chunks(DATAGRAM_BYTES) {
             // What is lost on the way has used the uplink all the same.
             let left = self.uplink.as_mut().map_or(Some(now), |it| it.admit(datagram.len(), now));
-            self.meter.iter().for_each(|meter| match left {
-                Some(_) => meter.note_sent(datagram.len(), time),
-                None => meter.note_dropped(time),
-            });
+            taken += left.map_or(0, |_| datagram.len());
             let Some(left) = left.filter(|_| self.rng.random_bool(arriving)) else { continue };
             match bursts.last_mut() {
                 Some((first, burst)) if left < *first + TIMER_STEP => burst.extend(datagram),
                 _ => bursts.push((left, datagram.to_vec())),
             }
         }
+        self.meter.iter().for_each(|meter| meter.note_sent(datagrams.len(), taken, time));
         for (left, burst) in bursts {
             if self.delayed_bytes < MOST_DELAYED_BYTES {
                 self.delayed_bytes += burst.len();

@@ -22,7 +22,7 @@ pub(super) struct Certified {
 pub(super) struct Collection {
     collector: ValidatorId,
     /// By validator: when it cast its vote, and when the collector has that.
-    cast_us: Vec<Option<u64>>,
+    pub cast_us: Vec<Option<u64>>,
     heard_us: Vec<Option<u64>>,
 }
 

@@ -54,6 +54,11 @@ impl Spread {
         self.pieces_us.iter_mut().map(|pieces_us| nth_soonest(pieces_us, self.shape.needed))
     }
 
+    /// When each validator that gets any piece has its first.
+    pub fn first_pieces_us(&self) -> impl Iterator<Item = u64> {
+        self.pieces_us.iter().filter_map(|pieces_us| pieces_us.iter().copied().min())
+    }
+
     fn send(
         &mut self,
         wires: &mut Wires,
