@@ -1,16 +1,18 @@
 //! What every command of a validator makes sure of before it uses a data folder.
 
-use crate::config::Config;
+use crate::{config::Config, upgrade::ratchet};
 use anyhow::ensure;
 use lattice_protocol::Committee;
 use lattice_store::{FolderView, NO_SEAT, Ownership};
 use std::sync::Arc;
 
-/// Refuses another network's folder, a follower's, and history that nothing claims. It changes nothing.
+/// Refuses another network's folder, a follower's, a later release's, and history that nothing claims.
+/// It changes nothing.
 pub fn inspect(
     config: &Config,
     genesis: &Committee,
 ) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
+    ratchet::check(&config.data)?;
     let folder = Arc::new(FolderView::open(&config.data)?);
     let ownership = folder.ownership(genesis)?;
     ensure!(

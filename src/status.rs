@@ -37,7 +37,7 @@ struct Overview {
     status: Status,
     /// This validator as the final ledger has it. Unknown while the node is catching up or frozen.
     standing: Option<ValidatorEntry>,
-    /// Left out unless validators have said that they are ready to switch to this release.
+    /// Left out unless validators have said that they are ready to switch releases.
     #[serde(skip_serializing_if = "Option::is_none")]
     switch: Option<Switch>,
 }

@@ -2,12 +2,15 @@
 //! (`docs/switching.md`). Until then this release writes to none of the node's files.
 
 mod previous;
+pub mod ratchet;
 pub mod readiness;
+mod roll_call;
 
 use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use lattice_api::{client::Client, wire::HandoverPage};
 use lattice_link::UdpSocket;
+use lattice_node::THIS_RELEASE;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
 use lattice_store::{
     DataFile, Disk, FolderView, KeptHandovers, Known, MemoryDisk, MemorySigningDisk,
@@ -49,6 +52,7 @@ pub struct Args {
 /// All that every release says of itself in the same way.
 #[derive(Deserialize)]
 struct Glance {
+    version: String,
     ready: bool,
     era: u64,
     height: u64,
@@ -98,14 +102,18 @@ impl<'a> Upgrade<'a> {
     pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
         // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
         let (mut patience, mut asked_for) = (STRANDED_AFTER, FIRST_ASKED_FOR);
+        roll_call::await_free_port(self.listen).await;
         let shown = loop {
             let (committee, is_in_folder) =
                 read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
             let is_kept =
                 || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
             // Peers are asked before the child starts. If the files have gone back to a snapshot, it
-            // could not read a witness that has switched.
-            if is_in_folder || is_kept() || self.ask_peers(asked_for).await? {
+            // could not read a witness that has switched. That matters only if it may complete a quorum.
+            if is_in_folder
+                || is_kept()
+                || (!self.is_spare(&committee).await? && self.ask_peers(asked_for).await?)
+            {
                 break None;
             }
             if let Some(shown) = self.run_previous(committee, patience).await? {
@@ -117,6 +125,15 @@ impl<'a> Upgrade<'a> {
             "the network has switched to this release, so --previous is no longer needed"
         );
         Ok(shown)
+    }
+
+    /// Whether the previous release has a quorum without this node.
+    async fn is_spare(&self, committee: &Committee) -> anyhow::Result<bool> {
+        let Ok((me, _)) = seat_in(committee, &KeyFiles::beside(&self.config.key)) else {
+            return Ok(false);
+        };
+        let found = roll_call::finds_earlier_quorum(committee, me, self.listen).await;
+        found.with_context(|| format!("cannot listen on UDP {}", self.listen))
     }
 
     /// Returns the node's height at the switch, or `None` if the node has been stranded for `patience`.
@@ -146,7 +163,6 @@ impl<'a> Upgrade<'a> {
                     Committee::follow_true(&mut known, &handovers)?;
                     committee.send_replace(known);
                     if handovers.iter().any(|it| names_this_release(&it.changes)) {
-                        sleep(LINGER).await;
                         return Ok(Some(glance.height));
                     }
                 }
@@ -164,16 +180,22 @@ impl<'a> Upgrade<'a> {
                 }
             }
         };
-        tokio::select! {
+        let outcome: anyhow::Result<_> = tokio::select! {
             outcome = watch => outcome,
             never = signal => never,
+        };
+        if let Ok(Some(_)) = outcome {
+            sleep(LINGER).await;
         }
+        outcome
     }
 
     async fn take_next_step(&self, committee: &Committee) -> anyhow::Result<()> {
         let ((me, secret), page) =
             (seat_in(committee, &KeyFiles::beside(&self.config.key))?, self.node.motions().await?);
-        let step = readiness::next_step(me, committee, &page.motions);
+        let Glance { version, .. } = self.node.read("/v1/status").await?;
+        let signal = readiness::signal_to(&version, committee);
+        let step = readiness::next_step(me, signal, &page.coming_rules, &page.motions);
         let Some(step) = step.filter(|_| page.era == committee.era()) else { return Ok(()) };
         let done = match step {
             Step::Propose(_) => "told the network that this validator is ready to switch",
@@ -219,7 +241,7 @@ impl<'a> Upgrade<'a> {
         }
     }
 
-    /// For the node of this release. The seat's signal would otherwise stay open for a month.
+    /// For the node of this release. A signal to release 0.4.0 would otherwise stay open for a month.
     pub fn withdraw_signal(&self) -> impl Future<Output = ()> + use<> {
         let (node, keys, network) =
             (self.node.clone(), KeyFiles::beside(&self.config.key), *self.genesis.id());
@@ -234,7 +256,7 @@ impl<'a> Upgrade<'a> {
 /// Returns whether the seat had no signal left.
 async fn withdraw(node: &Client, keys: &KeyFiles, network: &Digest) -> anyhow::Result<bool> {
     let me = node.status().await?.validator;
-    if !readiness::ready(&node.motions().await?.motions).contains(&me) {
+    if !readiness::ready(THIS_RELEASE, &node.motions().await?.motions).contains(&me) {
         return Ok(true);
     }
     let holder = node.validator(me).await?.holders.pop().map(|holder| holder.signing_key);

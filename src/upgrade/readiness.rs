@@ -1,25 +1,26 @@
 //! How validators on the previous release say that they have this one, and agree to switch.
 //!
-//! That release knows nothing of this one, so the signal is a motion that any release takes. It gives
-//! shard 0 a key that names this release, and gives the present key back in the same step. Each ready
-//! validator keeps one open. Once enough are open they approve one, and its handover is the switch.
+//! Each ready validator keeps a motion open that names this release. Once enough are open they approve
+//! one, and its handover is the switch.
 
 use anyhow::Context;
 use lattice_api::{
     client::Client,
     wire::{MotionEntry, Stage},
 };
-use lattice_link::MESSAGES_VERSION;
+use lattice_node::THIS_RELEASE;
 use lattice_protocol::{
-    Approval, Change, Committee, Digest, HexBytes, Motion, PROTOCOL_VERSION, Petition, Rules,
-    Secret, ValidatorId,
+    Approval, Change, Committee, Digest, Motion, Petition, Release, Rules, Secret, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, fmt, sync::LazyLock};
+use std::{cmp::Reverse, collections::BTreeMap, fmt, sync::LazyLock};
 
-/// Releases that can work together have the same.
+/// Their ledgers refuse a [`Release`], and hold a switch to no threshold.
+const UNPREPARED: [&str; 3] = ["0.2.0", "0.3.0", "0.4.0"];
+
+/// What stands for this release in those: a key for shard 0.
 static MARK: LazyLock<Change> = LazyLock::new(|| {
-    let versions = [PROTOCOL_VERSION, MESSAGES_VERSION].map(u16::to_be_bytes);
+    let versions = [THIS_RELEASE.protocol, THIS_RELEASE.messages].map(u16::to_be_bytes);
     let seed = Digest::of(&[b"lattice-release", versions.as_flattened()]);
     Change::Producer { shard: 0, key: Secret::from_seed(seed).signing_key() }
 });
@@ -31,31 +32,38 @@ pub enum Step {
     Approve(Digest),
 }
 
-fn signal(present_key: HexBytes<32>) -> Vec<Change> {
-    vec![MARK.clone(), Change::Producer { shard: 0, key: present_key }]
+/// The motion that a node of this `version` takes. The mark changes nothing, since the present key
+/// comes back in the same step.
+pub fn signal_to(version: &str, committee: &Committee) -> Vec<Change> {
+    let present = Change::Producer { shard: 0, key: committee.genesis().producers[0] };
+    match UNPREPARED.contains(&version) {
+        true => vec![MARK.clone(), present],
+        false => vec![THIS_RELEASE.into()],
+    }
+}
+
+fn release_named_by(changes: &[Change]) -> Option<Release> {
+    Release::named_by(changes).or(changes.contains(&MARK).then_some(THIS_RELEASE))
 }
 
 /// Of a motion or a handover.
 pub fn names_this_release(changes: &[Change]) -> bool {
-    changes.contains(&MARK)
-}
-
-/// A quorum, and half of those that it can spare. The rest drop out at the switch.
-fn needed(rules: &Rules) -> usize {
-    rules.quorum() + rules.faulty() / 2
+    release_named_by(changes) == Some(THIS_RELEASE)
 }
 
 /// The validators whose signals are open.
-pub fn ready(motions: &[MotionEntry]) -> Vec<ValidatorId> {
-    let signals = motions
-        .iter()
-        .filter(|it| approvals(it).is_some() && names_this_release(&it.motion.changes));
-    signals.map(|it| it.motion.validator).collect()
+pub fn ready(release: Release, motions: &[MotionEntry]) -> Vec<ValidatorId> {
+    let open = motions.iter().filter(|it| !it.has_passed()).map(|it| &it.motion);
+    open.filter(|it| release_named_by(&it.changes) == Some(release))
+        .map(|it| it.validator)
+        .collect()
 }
 
-/// How far the network is on its way to this release.
+/// How far the network is on its way to another release.
 #[derive(Serialize)]
 pub struct Switch {
+    protocol: u16,
+    messages: u16,
     ready: Vec<ValidatorId>,
     needed: usize,
     /// The previous release's last, once that is settled.
@@ -63,25 +71,37 @@ pub struct Switch {
 }
 
 impl Switch {
-    /// `None` if there is no signal.
+    /// The one that is settled, or else the one for which most are ready.
     pub fn of(motions: &[MotionEntry], rules: &Rules) -> Option<Self> {
-        // Those that have passed are listed first.
-        let first = motions.iter().find(|it| names_this_release(&it.motion.changes))?;
-        let height = if let Stage::Passed { height } = first.stage { Some(height) } else { None };
-        Some(Self { ready: ready(motions), needed: needed(rules), height })
+        let mut heights = BTreeMap::<Release, Option<u64>>::new();
+        for MotionEntry { motion, stage, .. } in motions {
+            let Some(release) = release_named_by(&motion.changes) else { continue };
+            let settled = heights.entry(release).or_default();
+            if let Stage::Passed { height } = *stage {
+                settled.get_or_insert(height);
+            }
+        }
+        let switches = heights.into_iter().map(|(release, height)| {
+            let Release { protocol, messages } = release;
+            let (ready, needed) = (ready(release, motions), Release::ready_needed(rules));
+            Self { protocol, messages, ready, needed, height }
+        });
+        switches.max_by_key(|it| (it.height.is_some(), it.ready.len()))
     }
 }
 
 impl fmt::Display for Switch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (release, Self { ready, needed, height }) = (env!("CARGO_PKG_VERSION"), self);
+        let Self { protocol, messages, ref ready, needed, height } = *self;
+        match (Release { protocol, messages }) {
+            THIS_RELEASE => write!(f, "to {}", env!("CARGO_PKG_VERSION"))?,
+            _ => write!(f, "to protocol {protocol} with messages of version {messages}")?,
+        }
         match height {
-            Some(height) => write!(f, "to {release} after height {height}"),
-            None => write!(
-                f,
-                "to {release} needs {needed} validators, and {} are ready: {ready:?}",
-                ready.len()
-            ),
+            Some(height) => write!(f, " after height {height}"),
+            None => {
+                write!(f, " needs {needed} validators, and {} are ready: {ready:?}", ready.len())
+            }
         }
     }
 }
@@ -91,13 +111,20 @@ fn approvals(entry: &MotionEntry) -> Option<&[ValidatorId]> {
     if let Stage::Open { approvals, .. } = &entry.stage { Some(approvals) } else { None }
 }
 
-pub fn next_step(me: ValidatorId, committee: &Committee, motions: &[MotionEntry]) -> Option<Step> {
+pub fn next_step(
+    me: ValidatorId,
+    signal: Vec<Change>,
+    rules: &Rules,
+    motions: &[MotionEntry],
+) -> Option<Step> {
     let (open, passed): (Vec<_>, Vec<_>) = motions.iter().partition(|it| approvals(it).is_some());
-    // The switch is settled, or a signal would undo a change of the key.
-    if passed.iter().flat_map(|it| &it.motion.changes).any(|change| change.shard() == Some(0)) {
+    // The switch is settled, or the mark would undo a change of the key.
+    let is_in_the_way = |change: &Change| {
+        signal.contains(change) || (signal.contains(&MARK) && change.shard() == Some(0))
+    };
+    if passed.iter().flat_map(|it| &it.motion.changes).any(is_in_the_way) {
         return None;
     }
-    let signal = signal(committee.genesis().producers[0]);
     // A seat has one open motion, and its operator's own is never replaced.
     let own = open.iter().map(|it| &it.motion).find(|motion| motion.validator == me);
     if own.is_none_or(|own| names_this_release(&own.changes) && own.changes != signal) {
@@ -107,7 +134,7 @@ pub fn next_step(me: ValidatorId, committee: &Committee, motions: &[MotionEntry]
     let best = signals
         .iter()
         .max_by_key(|it| (approvals(it).map(<[_]>::len), Reverse(it.motion.validator)))?;
-    let is_due = signals.len() >= needed(committee.rules()) && !approvals(best)?.contains(&me);
+    let is_due = signals.len() >= Release::ready_needed(rules) && !approvals(best)?.contains(&me);
     is_due.then_some(Step::Approve(best.id))
 }
 
@@ -171,25 +198,42 @@ mod tests {
     #[test]
     fn no_one_approves_until_more_than_a_bare_quorum_is_ready() {
         let committee = committee();
-        let signal = signal(committee.genesis().producers[0]);
-        let signals = Vec::from_iter((1..7).rev().map(|seat| open(seat, signal.clone())));
-        assert_eq!(next_step(6, &committee, &[]), Some(Step::Propose(signal)));
-        assert_eq!(next_step(6, &committee, &signals[..5]), None);
-        assert_eq!(next_step(6, &committee, &signals), Some(Step::Approve(signals[5].id)));
+        for version in ["0.4.0", "0.5.0"] {
+            let signal = signal_to(version, &committee);
+            let step = |motions: &[_]| next_step(6, signal.clone(), committee.rules(), motions);
+            let mut signals = Vec::from_iter((1..7).rev().map(|seat| open(seat, signal.clone())));
+            assert_eq!(step(&[]), Some(Step::Propose(signal.clone())));
+            assert_eq!(step(&signals[..5]), None);
+            assert_eq!(step(&signals), Some(Step::Approve(signals[5].id)));
+            signals[5].stage = Stage::Passed { height: 64 };
+            assert_eq!(step(&signals[5..]), None);
+        }
     }
 
     #[test]
     fn a_signal_neither_changes_the_producer_nor_replaces_an_operator_s_motion() {
-        let (committee, other_key) = (committee(), Secret::test_producer(2, 0).signing_key());
-        let true_signal = signal(committee.genesis().producers[0]);
-        let mut motions = Vec::from_iter((1..7).map(|seat| open(seat, true_signal.clone())));
-        motions.push(open(0, signal(other_key)));
-        assert_eq!(next_step(6, &committee, &motions), Some(Step::Approve(motions[0].id)));
-        assert_eq!(next_step(0, &committee, &motions), Some(Step::Propose(true_signal)));
+        let (committee, key) = (committee(), Secret::test_producer(2, 0).signing_key());
+        let (signal, rekeying) =
+            (signal_to("0.4.0", &committee), Change::Producer { shard: 0, key });
+        let step = |me, motions: &[_]| next_step(me, signal.clone(), committee.rules(), motions);
+        let mut motions = Vec::from_iter((1..7).map(|seat| open(seat, signal.clone())));
+        motions.push(open(0, vec![MARK.clone(), rekeying.clone()]));
+        assert_eq!(step(6, &motions), Some(Step::Approve(motions[0].id)));
+        assert_eq!(step(0, &motions), Some(Step::Propose(signal.clone())));
 
-        motions[6] = open(0, vec![Change::Producer { shard: 0, key: other_key }]);
-        assert_eq!(next_step(0, &committee, &motions), Some(Step::Approve(motions[0].id)));
+        motions[6] = open(0, vec![rekeying]);
+        assert_eq!(step(0, &motions), Some(Step::Approve(motions[0].id)));
         motions[6].stage = Stage::Passed { height: 64 };
-        assert_eq!(next_step(6, &committee, &motions), None);
+        assert_eq!(step(6, &motions), None);
+    }
+
+    #[test]
+    fn this_release_shows_who_is_ready_for_one_that_it_does_not_know() {
+        let signal = |seat, protocol| open(seat, vec![Release { protocol, messages: 7 }.into()]);
+        let switch = Switch::of(&[signal(0, 99), signal(2, 8), signal(5, 8)], committee().rules());
+        assert_eq!(
+            switch.unwrap().to_string(),
+            "to protocol 8 with messages of version 7 needs 6 validators, and 2 are ready: [2, 5]"
+        );
     }
 }

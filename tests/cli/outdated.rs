@@ -97,7 +97,7 @@ async fn a_node_whose_peers_have_moved_to_messages_that_it_cannot_read_denies_no
     assert_eq!(homes.client(0).verdict(0, 2).await.unwrap(), None);
 
     (1..3).for_each(|node| homes.kill(node));
-    let is_behind = |health| matches!(health, Health::CatchingUp { mismatch: Some(_) });
+    let is_behind = |health| matches!(health, Health::Outdated { protocol: PROTOCOL_VERSION, .. });
     homes.until(0, async |api| Some(is_behind(refused(api).await?.health()))).await;
     let denial = homes.client(0).verdict(0, 2).await.unwrap_err();
     assert_eq!(denial.code(), Some(ErrorCode::CatchingUp));

@@ -8,10 +8,10 @@ use crate::{
     wire::{ErrorBody, ErrorCode, Holder, STALLED_MS, VerdictSummary},
 };
 use lattice_ledger::{Ledger, Refusal, Standing};
-use lattice_node::{Handle, Stats};
+use lattice_node::{Handle, Outdated, Stats};
 use lattice_protocol::{
-    Block, Entry, Evidence, Finality, Handover, Header, Proof, Signed, Statement, Tenure,
-    ValidatorId, Verdict, era_of, is_signed_by,
+    Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Signed, Statement,
+    Tenure, ValidatorId, Verdict, era_of, is_signed_by,
 };
 use lattice_store::{Archive, ProvedPage, StoreError, StoredSuccession};
 use serde::Serialize;
@@ -70,6 +70,18 @@ pub fn may_be_left_behind(stats: &Stats, mismatch: Option<&str>) -> bool {
     mismatch.is_some() && stats.final_age_us > STALLED_MS * 1000
 }
 
+/// By a later protocol's certificate, by the handover of a switch, or, if the node has missed that,
+/// by a stall among peers of a later release.
+pub(crate) fn outdated(node: &Handle) -> Option<Outdated> {
+    let by_peers = || {
+        let later = node.mismatch().filter(|it| it.release().is_gt())?;
+        let view = node.settled().finality.as_ref().map_or(0, |it| it.header.view);
+        may_be_left_behind(&node.stats(), Some(&later.to_string()))
+            .then_some(Outdated { protocol: PROTOCOL_VERSION, view })
+    };
+    node.outdated().or_else(|| Outdated::by_switch(node.succession().last()?)).or_else(by_peers)
+}
+
 impl History {
     pub fn of(node: &Handle) -> Self {
         let outrun_by = node.fork().filter(|fork| fork.is_outrun);
@@ -78,12 +90,16 @@ impl History {
             ErrorCode::CatchingUp
                 .because(format!("the network may have gone on without this node: {mismatch}"))
         });
+        let outdated = outdated(node).map(|it| ErrorCode::CatchingUp.because(it));
         let settled = node.settled();
         Self(Proved {
             finality: settled.finality.clone(),
             succession: node.succession().into(),
             archive: node.archive().clone(),
-            ending: outrun_by.map(|fork| ErrorCode::Forked.because(fork)).or(left_behind),
+            ending: outrun_by
+                .map(|fork| ErrorCode::Forked.because(fork))
+                .or(left_behind)
+                .or(outdated),
             ledger: Some(settled.ledger.clone()),
         })
     }

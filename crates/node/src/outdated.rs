@@ -1,14 +1,20 @@
-//! The end of a build's use: a quorum has moved to a protocol that it does not know.
+//! The end of a build's use: the network has moved to a release that it does not know.
 
+use lattice_link::MESSAGES_VERSION;
 use lattice_ordering::Ballot;
-use lattice_protocol::PROTOCOL_VERSION;
+use lattice_protocol::{Handover, PROTOCOL_VERSION, Release};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
+pub const THIS_RELEASE: Release =
+    Release { protocol: PROTOCOL_VERSION, messages: MESSAGES_VERSION };
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Outdated {
-    /// The protocol of a header that a quorum has certified.
+    /// The latest protocol that a quorum is known to have moved to. It is this build's own if the
+    /// node knows only that the network's messages have changed.
     pub protocol: u16,
+    /// That of the last certificate that the node has seen.
     pub view: u64,
 }
 
@@ -18,15 +24,32 @@ impl Outdated {
         let Ballot { protocol, view, .. } = *certified;
         (protocol > PROTOCOL_VERSION).then_some(Self { protocol, view })
     }
+
+    /// This stops no node, which must still pass the handover on and serve it to the next release.
+    pub fn by_switch(handover: &Handover) -> Option<Self> {
+        let next = Release::named_by(&handover.changes).filter(|&next| next > THIS_RELEASE)?;
+        Some(Self { protocol: next.protocol, view: handover.view })
+    }
+
+    pub fn names_a_later_protocol(&self) -> bool {
+        self.protocol > PROTOCOL_VERSION
+    }
 }
 
 impl fmt::Display for Outdated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { protocol, view } = self;
-        write!(
-            f,
-            "the network runs protocol {protocol} in view {view}, and this build knows none after \
-             {PROTOCOL_VERSION}: the node has stopped voting until it is upgraded"
-        )
+        match self.names_a_later_protocol() {
+            true => write!(
+                f,
+                "the network runs protocol {protocol} in view {view}, and this build knows none \
+                 after {PROTOCOL_VERSION}: the node is outdated, and takes no part until it is upgraded"
+            ),
+            false => write!(
+                f,
+                "peers run a later release, and this node has been left at view {view}: it is \
+                 outdated, so install that release and start it with --previous"
+            ),
+        }
     }
 }

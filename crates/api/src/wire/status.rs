@@ -28,7 +28,7 @@ pub enum Health {
     },
     /// The node's loop has stopped turning, so it neither votes nor learns.
     Frozen { last_turn_ms: u64 },
-    /// A quorum has moved to a protocol that this build does not know. The node has stopped voting.
+    /// The network has moved to a release that this build does not know.
     Outdated { protocol: u16, view: u64 },
 }
 
@@ -90,7 +90,7 @@ pub struct Status {
     pub overload: Option<String>,
     /// The conflicting certificates, if the node has ever seen a rival history.
     pub fork: Option<Fork>,
-    /// Set once a quorum has moved to a protocol that this build does not know.
+    /// Set once the network has moved to a release that this build does not know.
     pub outdated: Option<Outdated>,
     /// The last final height, and its log time.
     pub height: u64,

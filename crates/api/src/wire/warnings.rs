@@ -89,7 +89,8 @@ impl Status {
 
     /// The likeliest reason why nothing becomes final here, unless a graver finding gives it.
     fn standstill(&self) -> Option<String> {
-        if self.is_frozen() || self.is_outrun() || self.outdated.is_some() {
+        let is_superseded = self.outdated.is_some_and(|it| it.names_a_later_protocol());
+        if self.is_frozen() || self.is_outrun() || is_superseded {
             return None;
         }
         if let Some(departure) = self.departure {

@@ -1,0 +1,141 @@
+//! `lattice node --previous`, and what a switch means to the release that it ends.
+
+use crate::restores::Homes;
+use lattice_api::{
+    client::ClientError,
+    wire::{ErrorCode, Health},
+};
+use lattice_node::THIS_RELEASE;
+use lattice_protocol::{Approval, Digest, Motion, Petition, Release, Secret};
+use std::{net::UdpSocket, time::Duration};
+use tokio::time::sleep;
+
+const SWITCHED: &str = "the network has switched to this release";
+
+impl Homes {
+    async fn petition(
+        &self,
+        node: u16,
+        sign: impl FnOnce(&Secret, &Digest) -> Petition,
+    ) -> Result<(), ClientError> {
+        let file: serde_json::Value =
+            serde_json::from_str(&self.folder.read(&format!("{node}/v.key"))).unwrap();
+        let secret = Secret::from_seed(file["secret"].as_str().unwrap().parse().unwrap());
+        let api = self.client(0);
+        api.petition(&sign(&secret, &api.status().await?.network)).await.map(drop)
+    }
+
+    async fn signal(&self, validator: u16, release: Release) -> Digest {
+        let motion = Motion { validator, serial: 0, changes: vec![release.into()] };
+        let id = motion.id();
+        let sent =
+            self.petition(validator, |key, network| Petition::Motion(key.sign(network, motion)));
+        sent.await.map(|()| id).unwrap()
+    }
+
+    async fn approve(&self, validator: u16, motion: Digest) -> Result<(), ClientError> {
+        let approval = Approval { validator, motion };
+        self.petition(validator, |key, network| Petition::Approval(key.sign(network, approval)))
+            .await
+    }
+
+    async fn await_next_era(&self) {
+        for node in 0..4 {
+            self.until(node, async |api| Some(api.status().await.ok()?.era == 1)).await;
+        }
+    }
+
+    /// That release only leaves a file to show that it ran.
+    fn start_with_previous(&mut self, node: usize) {
+        self.shell(
+            r"printf '#!/bin/sh\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
+        );
+        self.start_with(node, &["--previous", "./previous"]);
+    }
+
+    /// Whether it runs the previous release, and not this one.
+    async fn runs_previous(&self, node: usize) -> bool {
+        let has_run = || self.folder.path("ran").exists();
+        let log = || self.folder.read(&format!("log{node}"));
+        self.until(node, async |_| {
+            assert!(!log().contains("error: "), "{}", log());
+            Some(has_run() || log().contains(SWITCHED))
+        })
+        .await;
+        has_run()
+    }
+}
+
+#[tokio::test]
+async fn no_switch_passes_with_too_few_and_the_release_that_it_ends_says_so_at_once() {
+    let (homes, next) = (Homes::started(), Release { protocol: 77, messages: 9 });
+    homes.decide(1).await;
+    let (motion, _) = (homes.signal(0, next).await, homes.signal(2, next).await);
+    let status = format!("status --node {}", homes.address(0));
+    homes.folder.says(&status, 0, "needs 3 validators, and 2 are ready: [0, 2]");
+    let refusal = homes.approve(2, motion).await.unwrap_err().to_string();
+    assert!(refusal.contains("only 2 validators are ready"), "{refusal}");
+
+    homes.signal(3, next).await;
+    for node in [2, 3] {
+        homes.approve(node, motion).await.unwrap();
+    }
+    homes.await_next_era().await;
+    let left = homes.client(1);
+    assert!(matches!(left.health().await.unwrap(), Health::Outdated { protocol: 77, .. }));
+    assert_eq!(left.verdict(0, 2).await.unwrap_err().code(), Some(ErrorCode::CatchingUp));
+    assert!(left.verdict(0, 1).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    homes.shell("cp -a 1 snapshot");
+    homes.start(1);
+    let motion = homes.signal(0, THIS_RELEASE).await;
+    for node in [2, 3] {
+        homes.signal(node, THIS_RELEASE).await;
+    }
+    for node in [2, 3] {
+        homes.approve(node, motion).await.unwrap();
+    }
+    homes.await_next_era().await;
+    (0..4).for_each(|node| homes.kill(node));
+
+    homes.shell("rm -r 2/data");
+    homes.start_with_previous(2);
+    assert!(!homes.runs_previous(2).await, "the handovers beside the record did not count");
+    homes.kill(2);
+
+    homes.shell("rm -r 1; mv snapshot 1");
+    homes.start_with_previous(1);
+    sleep(Duration::from_secs(12)).await;
+    homes.start(3);
+    assert!(!homes.runs_previous(1).await, "a witness that started late was not heard");
+}
+
+#[tokio::test]
+async fn a_prompt_restart_waits_for_the_child_of_the_node_that_was_killed() {
+    let mut homes = Homes::new();
+    let dying_child = UdpSocket::bind(homes.address(0)).unwrap();
+    homes.start_with_previous(0);
+    sleep(Duration::from_secs(3)).await;
+    drop(dying_child);
+    assert!(homes.runs_previous(0).await);
+}
+
+#[tokio::test]
+async fn a_folder_that_a_later_release_has_used_is_refused_and_left_as_it_is() {
+    let mut homes = Homes::new();
+    homes.start(0);
+    homes.until(0, async |api| Some(api.status().await.is_ok())).await;
+    homes.kill(0);
+    let Release { protocol, messages } = THIS_RELEASE;
+    let [ours, next] =
+        [messages, messages + 1].map(|it| format!("protocol-{protocol}-messages-{it}"));
+    homes.shell(&format!("mv 0/data/{ours} 0/data/{next}; cp -a 0 before"));
+    homes.folder.says(&format!("node {}", homes.flags(0)), 3, "a later release has used 0/data");
+    homes.shell("diff -r 0 before");
+}
