@@ -1,141 +1,158 @@
 """The command line: python -m lab.switching OLD NEW FOLDER."""
 
 import argparse
+import itertools
 import json
 import random
-import subprocess
 import sys
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from checker import formats
 from checker.formats import Json
 from lab.drills.network import PROMISED_S, demand, verdict_path
-from lab.nodes import BrokenError, Nodes, eventually
+from lab.nodes import BrokenError, eventually
+from lab.switching.network import DISPUTED_SHARDS, Network, Outcome
 
-VALIDATORS, SHARDS = 7, 8
-DOWN, KILLED, WAVERING = 6, 5, 0
 BLOCK_GAP_S = 1.0
+WAVERING = 0
 
 
-class Network(Nodes):
-    def __init__(self, old: str, new: str, folder: Path) -> None:
-        super().__init__(old, folder, VALIDATORS, SHARDS)
-        self.new = new
-        self.upgraded: set[int] = set()
+class Drill:
+    def __init__(self, nodes: Network, pause_s: float) -> None:
+        self.nodes, self.pause_s = nodes, pause_s
+        self.killed, self.down = nodes.needed - 1, nodes.count - 1
+        """The last that the switch needs, and the last of those that miss it."""
+        self.is_near, self.is_over = threading.Event(), threading.Event()
+        self.blocks: list[Future[Outcome]] = []
+        self.starts_s: list[float] = []
 
-    def node_command(self, validator: int) -> list[str]:
-        old, *arguments = super().node_command(validator)
-        is_new = validator in self.upgraded
-        return [self.new, *arguments, "--previous", old] if is_new else [old, *arguments]
+    def install(self, validators: Sequence[int], is_new: bool = True) -> None:
+        at_once = self.nodes.spare // 2
+        for first in range(0, len(validators), at_once):
+            batch, began = validators[first : first + at_once], time.monotonic()
+            for validator in batch:
+                self.nodes.reinstall(validator, is_new)
+            for validator in batch:
+                self.nodes.get(validator, "/health")
+            self.starts_s.append(round(time.monotonic() - began, 1))
+            time.sleep(self.pause_s)
 
-    def reinstall(self, validator: int, is_new: bool) -> None:
-        if validator in self.processes:
-            self.kill(validator)
-        (self.upgraded.add if is_new else self.upgraded.discard)(validator)
-        self.start(validator)
+    def switch(self) -> None:
+        nodes, killed = self.nodes, self.killed
+        nodes.kill(self.down)
+        self.install([WAVERING])
+        self.install([WAVERING], is_new=False)
+        self.install(range(killed))
+        eventually("all but one to be ready", lambda: nodes.ready() == [*range(killed)] or None)
+        time.sleep(10)
+        page = nodes.get(1, "/v1/motions")
+        is_open = page["era"] == 0 and all(each["stage"] == "open" for each in page["motions"])
+        demand(is_open, "too few have switched")
 
-    def ready(self) -> list[int]:
-        """Whom the new release's `status` shows as ready."""
-        command = [self.new, "status", "--json", "--node", self.address(1)]
-        shown = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-        return list(json.loads(shown or "{}").get("switch", {}).get("ready", []))
+        nodes.reinstall(killed)
+        nodes.get(killed, "/health")
+        self.is_near.set()
+        eventually("the switch", lambda: (nodes.ask(killed, "/v1/status") or {}).get("era") or None)
+        time.sleep(random.uniform(0, 2))
+        nodes.kill(killed)
+        time.sleep(5)
+        self.is_near.clear()
+        self.install([killed])
+        self.install(range(nodes.needed, nodes.count))
+        eventually("the signals to go", lambda: not nodes.get(1, "/v1/motions")["motions"] or None)
 
-    def decide(self, number: int) -> tuple[float, Json]:
-        """Sends a good block to any nodes, and returns its wait and its verdict."""
-        slot, shard = divmod(number, SHARDS)
-        salt = formats.sha256(number.to_bytes(4))
-        block = {"shard": shard, "slot": slot, "units": 1, "salt": salt.hex()}
-        block["result"] = formats.workload_result(1, salt).hex()
-        signed, began, is_logged = self.sign(f"shard{shard}", block), time.monotonic(), False
+    def produce(self, pool: ThreadPoolExecutor) -> None:
+        while not self.is_over.wait(BLOCK_GAP_S):
+            self.blocks.append(pool.submit(self.nodes.decide, len(self.blocks)))
 
-        def attempt() -> Json:
-            nonlocal is_logged
-            time.sleep(0.3)
-            node = random.randrange(VALIDATORS)
-            is_logged = is_logged or bool(self.ask(node, "/v1/blocks", signed))
-            return self.ask(node, verdict_path(block))
+    def lie(self, shard: int) -> list[Outcome]:
+        numbers, outcomes = itertools.count(shard, DISPUTED_SHARDS), []
+        while not self.is_over.wait(random.uniform(0, 1)):
+            if self.is_near.is_set():
+                outcomes.append(self.nodes.dispute(next(numbers)))
+        return outcomes
 
-        verdict = eventually(f"the verdict on block {number}", attempt)
-        return time.monotonic() - began, verdict
+    def run(self) -> list[Outcome]:
+        for validator in range(self.nodes.count):
+            self.nodes.start(validator)
+        for validator in range(self.nodes.count):
+            self.nodes.get(validator, "/health")
+        with ThreadPoolExecutor(128) as pool:
+            producer = pool.submit(self.produce, pool)
+            liars = [pool.submit(self.lie, shard) for shard in range(DISPUTED_SHARDS)]
+            try:
+                self.switch()
+            finally:
+                self.is_over.set()
+                producer.result()
+        return [it.result() for it in self.blocks] + [it for liar in liars for it in liar.result()]
 
+    def check_nodes(self, served: list[Json]) -> None:
+        expected = sorted((it | {"proof": None} for it in served), key=lambda it: it["sequence"])
+        for validator in range(self.nodes.count):
+            self.nodes.get(validator, verdict_path(expected[-1]))
+            held = [each | {"proof": None} for each in self.nodes.history(validator)]
+            demand(held == expected, f"validator {validator} has other verdicts than were served")
+            log = (self.nodes.folder / f"log{validator}").read_text()
+            is_spared = validator >= self.killed or "holding finality back" not in log
+            demand(is_spared, f"validator {validator} ran through the switch, and yet held")
+            demand("has switched to this release" in log, f"validator {validator} has not switched")
 
-def switch(nodes: Network, pause_s: float) -> None:
-    def install(validator: int, is_new: bool = True) -> None:
-        nodes.reinstall(validator, is_new)
-        nodes.get(validator, "/health")
-        time.sleep(pause_s)
+    def check(self, outcomes: list[Outcome]) -> None:
+        for each in outcomes:
+            demand(each.wait_s <= PROMISED_S, f"a block waited for {each.wait_s:.1f} s")
+            slashed, is_accepted = each.verdict["slashed"], each.verdict["decision"] == "accept"
+            demand(set(slashed) <= {each.liar}, f"honest validators are among {slashed}")
+            # With a third away, a liar's report cannot be refuted, and P3 demands the rejection.
+            is_forced = each.liar is not None and each.verdict["disputed"] and not slashed
+            demand(is_accepted or is_forced, "a good block was rejected")
+        demand(any(each.verdict["disputed"] for each in outcomes), "no lie opened a dispute")
+        self.check_nodes([each.verdict for each in outcomes])
 
-    nodes.kill(DOWN)
-    install(WAVERING)
-    install(WAVERING, is_new=False)
-    for validator in range(KILLED):
-        install(validator)
-    eventually("a bare quorum to be ready", lambda: nodes.ready() == [*range(KILLED)] or None)
-    time.sleep(10)
-    page = nodes.get(1, "/v1/motions")
-    is_open = page["era"] == 0 and all(each["stage"] == "open" for each in page["motions"])
-    demand(is_open, "a bare quorum has switched")
+    def figures(self, outcomes: list[Outcome]) -> Json:
+        switch_us = self.nodes.get(1, "/v1/handovers")["handovers"][0]["header"]["time_us"]
+        disputes = [each.verdict for each in outcomes if each.verdict["disputed"]]
 
-    nodes.reinstall(KILLED, is_new=True)
-    eventually("the switch", lambda: (nodes.ask(KILLED, "/v1/status") or {}).get("era") or None)
-    time.sleep(random.uniform(0, 2))
-    nodes.kill(KILLED)
-    time.sleep(5)
-    install(KILLED)
-    install(DOWN)
-    eventually("the signals to go", lambda: not nodes.get(1, "/v1/motions")["motions"] or None)
+        def longest_s(is_lied_about: bool) -> float:
+            waits = (it.wait_s for it in outcomes if (it.liar is not None) == is_lied_about)
+            return round(max(waits, default=0), 1)
 
-
-def drill(nodes: Network, pause_s: float) -> Json:
-    for validator in range(VALIDATORS):
-        nodes.start(validator)
-    for validator in range(VALIDATORS):
-        nodes.get(validator, "/health")
-    is_over = threading.Event()
-    blocks: list[Future[tuple[float, Json]]] = []
-    with ThreadPoolExecutor(128) as pool:
-
-        def produce() -> None:
-            while not is_over.wait(BLOCK_GAP_S):
-                blocks.append(pool.submit(nodes.decide, len(blocks)))
-
-        producer = pool.submit(produce)
-        try:
-            switch(nodes, pause_s)
-        finally:
-            is_over.set()
-            producer.result()
-    waits, served = zip(*(block.result() for block in blocks), strict=True)
-    demand(max(waits) <= PROMISED_S, f"a block waited for {max(waits):.1f} s")
-    demand(all(each["decision"] == "accept" for each in served), "a good block was rejected")
-    expected = sorted((each | {"proof": None} for each in served), key=lambda it: it["sequence"])
-    for validator in range(VALIDATORS):
-        nodes.get(validator, verdict_path(expected[-1]))
-        held = [each | {"proof": None} for each in nodes.history(validator)]
-        demand(held == expected, f"validator {validator} has other verdicts than were served")
-        log = (nodes.folder / f"log{validator}").read_text()
-        is_spared = validator in (DOWN, KILLED) or "holding finality back" not in log
-        demand(is_spared, f"validator {validator} ran through the switch, and yet held")
-        demand("has switched to this release" in log, f"validator {validator} has not switched")
-    return {"blocks": len(waits), "longest_wait_s": round(max(waits), 1)}
+        return {
+            "blocks": len(outcomes),
+            "longest_wait_s": longest_s(is_lied_about=False),
+            "disputes": len(disputes),
+            "open_at_the_switch": sum(
+                it["disputed_us"] <= switch_us < it["closed_us"] for it in disputes
+            ),
+            "liars_slashed": sum(len(it["slashed"]) for it in disputes),
+            "longest_wait_with_a_lie_s": longest_s(is_lied_about=True),
+            "starts_s": self.starts_s,
+        }
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(
         prog="python -m lab.switching",
-        description="Upgrade seven nodes in turn, with one down and one killed at the switch.",
+        description="Upgrade nodes in turn, with disputes open and nodes down at the switch.",
     )
     parser.add_argument("old", type=Path, help="the previous release's lattice program")
     parser.add_argument("new", type=Path, help="today's")
     parser.add_argument("folder", type=Path, help="an empty folder")
+    parser.add_argument("--validators", type=int, default=7, help="seven or more (7)")
     parser.add_argument("--pause", type=float, default=5, help="seconds between two upgrades (5)")
     arguments = parser.parse_args()
-    nodes = Network(str(arguments.old.resolve()), str(arguments.new.resolve()), arguments.folder)
+    if arguments.validators < 7:
+        parser.error("with under seven validators, two cannot be down at once")
+    old, new = str(arguments.old.resolve()), str(arguments.new.resolve())
+    nodes = Network(old, new, arguments.folder, arguments.validators)
     try:
-        print(json.dumps(drill(nodes, arguments.pause)))
+        drill = Drill(nodes, arguments.pause)
+        outcomes = drill.run()
+        print(json.dumps(drill.figures(outcomes)), flush=True)
+        drill.check(outcomes)
     except BrokenError as broken:
         print(f"broken: {broken}")
         return 1

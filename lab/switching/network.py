@@ -1,0 +1,95 @@
+"""Validators of two releases, and their clients."""
+
+import json
+import random
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker import formats
+from checker.formats import Json
+from lab.drills.network import verdict_path
+from lab.nodes import BrokenError, Nodes, eventually
+
+SHARDS, DISPUTED_SHARDS = 8, 3
+DISPUTE_UNITS = 2_000_000_000
+"""For all validators together. Among seven, a block takes long enough for a lie to come first."""
+
+
+@dataclass
+class Outcome:
+    wait_s: float
+    verdict: Json
+    liar: int | None = None
+
+
+class Network(Nodes):
+    def __init__(self, old: str, new: str, folder: Path, count: int) -> None:
+        super().__init__(old, folder, count, SHARDS + DISPUTED_SHARDS)
+        self.new = new
+        self.upgraded: set[int] = set()
+        quorum = formats.quorum({"validators": count})
+        self.spare = count - quorum
+        self.needed = quorum + self.spare // 2
+
+    def node_command(self, validator: int) -> list[str]:
+        old, *arguments = super().node_command(validator)
+        is_new = validator in self.upgraded
+        return [self.new, *arguments, "--previous", old] if is_new else [old, *arguments]
+
+    def reinstall(self, validator: int, is_new: bool = True) -> None:
+        if validator in self.processes:
+            self.kill(validator)
+        (self.upgraded.add if is_new else self.upgraded.discard)(validator)
+        self.start(validator)
+
+    def ready(self) -> list[int]:
+        """Whom the new release's `status` shows as ready."""
+        command = [self.new, "status", "--json", "--node", self.address(1)]
+        shown = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+        return list(json.loads(shown or "{}").get("switch", {}).get("ready", []))
+
+    def ask_any(self, path: str, body: Json = None) -> Json:
+        return self.ask(random.randrange(self.count), path, body)
+
+    def await_verdict(self, block: Json, unsent: Json = None) -> Json:
+        def attempt() -> Json:
+            nonlocal unsent
+            time.sleep(0.3)
+            if unsent and self.ask_any("/v1/blocks", unsent):
+                unsent = None
+            return self.ask_any(verdict_path(block))
+
+        return eventually(f"the verdict on {formats.place(block)}", attempt)
+
+    def decide(self, number: int) -> Outcome:
+        """Sends a good block to any nodes."""
+        slot, shard = divmod(number, SHARDS)
+        salt = formats.sha256(number.to_bytes(4))
+        block = {"shard": shard, "slot": slot, "units": 1, "salt": salt.hex()}
+        block["result"] = formats.workload_result(1, salt).hex()
+        began = time.monotonic()
+        verdict = self.await_verdict(block, self.sign(f"shard{shard}", block))
+        return Outcome(time.monotonic() - began, verdict)
+
+    def dispute(self, number: int) -> Outcome:
+        """The same, and a validator calls it invalid. Liars take turns, since each is benched."""
+        slot, shard = divmod(number, DISPUTED_SHARDS)
+        shard, liar, began = SHARDS + shard, number % self.needed, time.monotonic()
+        block = f"--key shard{shard}.key --slot {slot} --units {DISPUTE_UNITS // self.count}"
+
+        def submit() -> Json:
+            node = self.address(random.randrange(self.needed))
+            try:
+                sent = self.run(f"submit {block} --no-wait --json --timeout 3s --node {node}")
+            except BrokenError:
+                return None
+            return json.loads(sent)
+
+        reference = formats.reference(eventually(f"a receipt for {shard, slot}", submit))
+        reading = {"finding": "invalid", "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
+        lie = self.sign(f"v{liar}", {"validator": liar, "block": reference, "reading": reading})
+        self.ask(liar, "/v1/reports", lie)
+        verdict = self.await_verdict(reference)
+        return Outcome(time.monotonic() - began, verdict, liar)
