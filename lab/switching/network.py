@@ -87,7 +87,8 @@ class Network(Nodes):
                 return None
             return json.loads(sent)
 
-        reference = formats.reference(eventually(f"a receipt for {shard, slot}", submit))
+        logged = eventually(f"a receipt for {shard, slot}", submit)
+        reference = formats.reference(logged | {"digest": formats.block_digest(logged)})
         reading = {"finding": "invalid", "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
         lie = self.sign(f"v{liar}", {"validator": liar, "block": reference, "reading": reading})
         self.ask(liar, "/v1/reports", lie)
