@@ -104,6 +104,7 @@ pub fn run<E: Executor>(
     let build = async || {
         withdrawal.map(tokio::spawn);
         let disk = Arc::new(FolderDisk::open(&config.data)?);
+        upgrade::ratchet::advance(&config.data)?;
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
         signing_record::leave_earlier_history(&signing, &committee)?;
         let (data, record) = (std::path::absolute(&config.data)?, signing.path().display());

@@ -19,6 +19,7 @@ mod resizing;
 mod restores;
 mod roster;
 mod setup;
+mod switching;
 mod verifiers;
 mod walkthrough;
 

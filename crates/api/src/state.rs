@@ -165,7 +165,7 @@ impl Shared {
         let is_outrun = || self.node.fork().is_some_and(|fork| fork.is_outrun);
         let history = (self.node.is_ready() || is_outrun()).then(|| History::of(&self.node));
         history.ok_or_else(|| {
-            if let Some(outdated) = self.node.outdated() {
+            if let Some(outdated) = crate::history::outdated(&self.node) {
                 return ErrorCode::CatchingUp.because(outdated);
             }
             let wait = self.node.wait().map(|wait| wait.to_string());
@@ -275,7 +275,7 @@ impl Shared {
                 lock(&self.turned_away).map(|at| at.elapsed()),
             ),
             fork: self.node.fork(),
-            outdated: self.node.outdated(),
+            outdated: crate::history::outdated(&self.node),
             height: header.height,
             time_us: header.time_us,
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),

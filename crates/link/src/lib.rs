@@ -12,6 +12,7 @@ mod fixtures;
 mod frame;
 mod kept;
 mod limiter;
+mod mismatch;
 mod narrow;
 mod new_ports;
 mod pacer;
@@ -31,6 +32,7 @@ mod whereabouts;
 
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};
 pub use limiter::{Limit, Limiter};
+pub use mismatch::Mismatch;
 pub use pacer::Priority;
 pub use retry::Retry;
 pub use routes::Attendance;
@@ -42,7 +44,7 @@ use allowance::ECHO_ALLOWANCE;
 use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Place, payload_bytes};
 use kept::Kept;
-use lattice_protocol::{Committee, HexBytes, Secret, Signers, ValidatorId};
+use lattice_protocol::{Committee, Secret, Signers, ValidatorId};
 use pacer::Pacer;
 use queue::{Destination, Parcel};
 use reassembly::{Reassembly, Repair};
@@ -213,18 +215,9 @@ impl Link {
     }
 
     /// Why the last peer to be refused within `within` was refused.
-    pub fn refusal(&self, within: Duration, now: Instant) -> Option<String> {
+    pub fn refusal(&self, within: Duration, now: Instant) -> Option<Mismatch> {
         let (theirs, _) = self.stranger.filter(|&(_, at)| now - at < within)?;
-        let (ours, sender) = (self.origin, theirs.sender);
-        Some(if theirs.version == ours.version {
-            let [theirs, ours] = [theirs.network, ours.network].map(HexBytes);
-            format!("validator {sender} has another genesis: its id starts {theirs}, ours {ours}")
-        } else {
-            let (theirs, ours) = (theirs.version, ours.version);
-            format!(
-                "validator {sender} runs another release: its messages have version {theirs}, and this node's {ours}"
-            )
-        })
+        Some(Mismatch { theirs, ours: self.origin })
     }
 
     /// Ignores a peer that sent what no honest node would.
@@ -441,7 +434,7 @@ impl Link {
             return;
         }
         self.stranger = Some((origin, now));
-        tracing::warn!("refused: {}", self.refusal(REFUSALS_APART, now).unwrap_or_default());
+        tracing::warn!("refused: {}", Mismatch { theirs: origin, ours: self.origin });
         if !is_refusal {
             let mut refusal = Vec::new();
             self.origin.write(&mut refusal);

@@ -8,7 +8,7 @@ use crate::{
     timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
 };
 use lattice_ledger::{Denial, Effects, Ledger, Standing};
-use lattice_link::{Attendance, Link};
+use lattice_link::{Attendance, Link, Mismatch};
 use lattice_protocol::{
     Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
 };
@@ -120,7 +120,7 @@ pub(crate) struct Published {
     pub succession: StoredSuccession,
     pub is_ready: bool,
     pub stats: Stats,
-    pub refusal: Option<String>,
+    pub refusal: Option<Mismatch>,
     pub wait: Option<Wait>,
     pub departure: Option<Departure>,
     pub fork: Option<Fork>,
@@ -237,7 +237,11 @@ impl Handle {
 
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub fn refusal(&self) -> Option<String> {
-        self.published().refusal.clone()
+        self.mismatch().map(|mismatch| mismatch.to_string())
+    }
+
+    pub fn mismatch(&self) -> Option<Mismatch> {
+        self.published().refusal
     }
 
     /// What keeps the node from voting, if it is more than catching up.

@@ -51,7 +51,7 @@ pub use memory::{
 };
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
-pub use outdated::Outdated;
+pub use outdated::{Outdated, THIS_RELEASE};
 pub use roster_state::RosterState;
 pub use seat::{Keyring, find_seat, stored_succession};
 pub use wait::Wait;

@@ -20,4 +20,5 @@ mod seats;
 mod service;
 mod shards;
 mod stakes;
+mod switching;
 mod upgrade;

@@ -342,7 +342,7 @@ fn a_stranger_is_refused_and_both_sides_learn_why() {
         assert_eq!((messages.len(), replies.len()), (0, 1));
         assert!(receive(&mut stranger, &replies, now).1.is_empty(), "refusals must not echo");
         for (link, other) in [(&us, "validator 1"), (&stranger, "validator 0")] {
-            let refusal = link.refusal(SECOND, now).unwrap();
+            let refusal = link.refusal(SECOND, now).unwrap().to_string();
             assert!(refusal.starts_with(other) && refusal.contains(why), "{refusal}");
         }
         now += SECOND;
