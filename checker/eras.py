@@ -11,11 +11,12 @@ from checker import formats
 from checker.formats import Json
 
 ERA_VIEWS = 10_000_000_000
-KINDS = ("keys", "address", "seat")
+KINDS = {"keys": 0, "address": 1, "seat": 2, "add-seat": 8, "vacate-seat": 9}
+NEW_OPERATOR = ("seat", "add-seat")
 FULL_STAKE = 1_000_000_000
 STAKE_CHANGE = struct.Struct(">5sHIq")
 Operator = tuple[int, int]
-"""A seat, and how many operators had left it before."""
+"""A seat, and how many new operators handovers had given it by then."""
 
 
 def era_of(view: int) -> int:
@@ -34,11 +35,11 @@ def change_bytes(change: Json) -> bytes:
         return struct.pack(">BH", 6, body["shard"]) + formats.raw(body["key"])
     if kind == "retire-shard":
         return struct.pack(">BH", 7, body["shard"])
-    parts = [struct.pack(">BH", KINDS.index(kind), body["validator"])]
-    if kind in ("keys", "seat"):
+    parts = [struct.pack(">BH", KINDS[kind], body["validator"])]
+    if kind in ("keys", *NEW_OPERATOR):
         identity = body["identity"]
         parts += [formats.public_keys(identity), formats.raw(identity["possession"], 48)]
-    if kind in ("address", "seat"):
+    if kind in ("address", *NEW_OPERATOR):
         address = body["address"].encode()
         parts += [struct.pack(">I", len(address)), address]
     return b"".join(parts)
@@ -56,22 +57,34 @@ def snapshot(height: int, stakes: bytes, changes: bytes, state: str) -> str:
     return formats.sha256(head + stakes + changes + formats.raw(state)).hex()
 
 
-def new_identities(handover: Json) -> list[tuple[str, int, Json]]:
-    """Each with its kind of change, and its seat."""
+def seat_changes(handover: Json) -> list[tuple[str, int, Json]]:
+    """Those that end or begin a key's time: each kind, its seat, and the new identity if any."""
     changes = (item for change in handover["changes"] for item in change.items())
-    rekeyings = ((kind, body) for kind, body in changes if kind in ("keys", "seat"))
-    return [(kind, body["validator"], body["identity"]) for kind, body in rekeyings]
+    of_keys = ((kind, body) for kind, body in changes if kind in KINDS and kind != "address")
+    return [(kind, body["validator"], body.get("identity")) for kind, body in of_keys]
+
+
+def new_identities(handover: Json) -> list[tuple[str, int, Json]]:
+    return [change for change in seat_changes(handover) if change[2]]
+
+
+def seats_of(committee: Json) -> frozenset[int]:
+    return frozenset(seat for seat, member in enumerate(committee["validators"]) if member)
 
 
 def applied(committee: Json, handover: Json) -> Json:
+    """A vacant seat's member is None."""
     after = deepcopy(committee)
-    for _, validator, identity in new_identities(handover):
-        after["validators"][validator]["identity"] = identity
+    members = after["validators"]
+    for _, validator, identity in seat_changes(handover):
+        members += [None] * (validator + 1 - len(members))
+        members[validator] = identity and {"identity": identity}
     for change in handover["changes"]:
         after["rules"] = change.get("rules", after["rules"])
         if producer := change.get("producer", change.get("add-shard")):
             after["producers"][producer["shard"] : producer["shard"] + 1] = [producer["key"]]
-    after["rules"] = after["rules"] | {"shards": len(after["producers"])}
+    sizes = {"validators": len(seats_of(after)), "shards": len(after["producers"])}
+    after["rules"] = after["rules"] | sizes
     return after
 
 
@@ -95,15 +108,15 @@ class Payment:
 
 
 def payments(handovers: list[Json]) -> Iterator[Payment]:
-    leavers = Counter[int]()
+    newcomers = Counter[int]()
     for handover in handovers:
         header = handover["header"]
         for change in handover["changes"]:
-            if "seat" in change:
-                leavers[change["seat"]["validator"]] += 1
+            if given := change.get("seat", change.get("add-seat")):
+                newcomers[given["validator"]] += 1
             elif found := stake_change(change):
                 seat, amount = found
-                yield Payment(header["height"], header["time_us"], (seat, leavers[seat]), amount)
+                yield Payment(header["height"], header["time_us"], (seat, newcomers[seat]), amount)
 
 
 @dataclass
@@ -113,7 +126,7 @@ class Tenure:
     era: int
     """Its first."""
     operator: int
-    """How many operators had left the seat before."""
+    """As in `Operator`."""
     after_us: float
     until_us: float = inf
 
@@ -126,19 +139,25 @@ class Eras:
         self.payments = list(payments(handovers))
         self.committees = [genesis]
         """By era, in the form of a genesis."""
-        self.tenures = [[Tenure(0, 0, -inf)] for _ in genesis["validators"]]
+        self.tenures = {seat: [Tenure(0, 0, -inf)] for seat in seats_of(genesis)}
         for era, handover in enumerate(handovers, 1):
             self.committees.append(applied(self.committees[-1], handover))
-            for kind, validator, _ in new_identities(handover):
-                last = self.tenures[validator][-1]
-                last.until_us = handover["header"]["time_us"]
-                operator = last.operator + (kind == "seat")
-                self.tenures[validator].append(Tenure(era, operator, last.until_us))
+            now_us = handover["header"]["time_us"]
+            for kind, validator, identity in seat_changes(handover):
+                earlier = self.tenures.setdefault(validator, [])
+                for last in earlier[-1:]:
+                    last.until_us = min(last.until_us, now_us)
+                if identity:
+                    operator = (earlier[-1].operator if earlier else 0) + (kind in NEW_OPERATOR)
+                    earlier.append(Tenure(era, operator, now_us))
+
+    def has_changed_keys(self, seat: int) -> bool:
+        return self.tenures.get(seat) != [Tenure(0, 0, -inf)]
 
     def first_stake(self, operator: Operator) -> int:
-        seat, leavers = operator
+        seat, newcomers = operator
         listed = self.committees[0].get("stakes")
-        return int(listed[seat]) if listed and not leavers else FULL_STAKE
+        return int(listed[seat]) if listed and not newcomers else FULL_STAKE
 
     def was_open(self, shard: int, time_us: int) -> bool:
         is_open = shard < len(self.committees[0]["producers"])
@@ -148,17 +167,34 @@ class Eras:
                 is_open = kind == "add-shard"
         return is_open
 
-    def rules_of(self, verdict: Json) -> Json:
+    def judges_of(self, verdict: Json) -> Json:
+        """The committee in which its block was logged."""
         era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)
-        return self.committees[era]["rules"]
+        return self.committees[era]
+
+    def rules_of(self, verdict: Json) -> Json:
+        return self.judges_of(verdict)["rules"]
+
+    def quorum_of(self, verdict: Json) -> int:
+        return formats.quorum(self.rules_of(verdict))
 
     def tenures_during(self, verdict: Json, validator: int) -> list[Tenure]:
-        return [
-            tenure
-            for tenure in (self.tenures[validator] if validator < len(self.tenures) else [])
-            if tenure.after_us < verdict["closed_us"] and tenure.until_us >= verdict["logged_us"]
-        ]
+        """Those with a say in the block. A seat that is added has none in older blocks."""
+        tenures: list[Tenure] = []
+        held_until_us = verdict["logged_us"] - 1
+        for tenure in self.tenures.get(validator, []):
+            goes_on = tenure.after_us <= held_until_us < tenure.until_us
+            if goes_on and not (tenures and tenure.after_us >= verdict["closed_us"]):
+                tenures.append(tenure)
+                held_until_us = tenure.until_us
+        return tenures
+
+    def stays(self, verdict: Json, validator: int) -> bool:
+        """Whether the seat was held for all of the block's life."""
+        tenures = self.tenures_during(verdict, validator)
+        return any(tenure.until_us >= verdict["closed_us"] for tenure in tenures)
 
     def operator_after(self, height: int, validator: int) -> int:
         era = sum(handover["header"]["height"] <= height for handover in self.handovers)
-        return max(tenure.operator for tenure in self.tenures[validator] if tenure.era <= era)
+        begun = (tenure for tenure in self.tenures.get(validator, []) if tenure.era <= era)
+        return max((tenure.operator for tenure in begun), default=0)

@@ -33,6 +33,7 @@ RULES = (
     "low_penalty_percent",
     "high_penalty_percent",
 )
+MOST_SEATS = 2000
 U64_MAX = 2**64 - 1
 GUARD = 1 << 31
 """The mark of a guarded report, in its probe."""

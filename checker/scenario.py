@@ -11,6 +11,8 @@ LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", 
 BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
 DISHONEST = (*LIES, *BAD_BLOCKS, "rubber-stamp", "withhold", "double-sign", "censor")
 BROKEN_SHARE = 0.5
+Seatings = list[tuple[float, frozenset[int]]]
+"""Each era's seats, with the moment at which it was first seen to have begun."""
 
 
 def seconds(duration: Json) -> float:
@@ -85,14 +87,22 @@ def members(all_faults: list[Fault], kinds: tuple[str, ...]) -> set[int]:
     return {member for fault in all_faults if fault.kind in kinds for member in fault.members}
 
 
-def largest_island(validators: int, active: list[Fault]) -> set[int]:
+def seated_at(seatings: Seatings, moment: float) -> frozenset[int]:
+    return next(seats for start, seats in reversed(seatings) if start <= moment)
+
+
+def is_quorum(some: set[int], seats: frozenset[int]) -> bool:
+    return 3 * len(some & seats) >= 2 * len(seats)
+
+
+def largest_island(seats: frozenset[int], active: list[Fault]) -> set[int]:
     """The most validators that are up and reach each other, directly or through others."""
     down = members(active, ("crash", "pause")) | members(
         [f for f in active if f.loss >= 1], ("lag",)
     )
     cuts = [fault for fault in active if fault.kind == "partition"]
     sites: defaultdict[object, list[int]] = defaultdict(list)
-    for validator in set(range(validators)) - down:
+    for validator in seats - down:
         sites[tuple(cut.sides(validator) for cut in cuts)].append(validator)
     islands: list[list[list[int]]] = []
     for site in sites.values():

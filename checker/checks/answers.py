@@ -7,7 +7,7 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import is_objection
-from checker.eras import Operator
+from checker.eras import Operator, seats_of
 from checker.formats import Json, Place
 from checker.scenario import Fault
 
@@ -31,7 +31,6 @@ class Truths:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._budget = history.rules["validators"] - history.quorum
         self.blocks, self.lies = history.known_blocks(), Lies(history)
         self._faults = history.faults + history.declared
         self._liars = [fault for fault in history.faults if fault.is_dishonest()]
@@ -67,18 +66,24 @@ class Truths:
         rules = self._history.eras.rules_of(verdict)
         backers, checkers = rules["backers"], rules["checkers"]
         is_chancy = backers + checkers < SURE_MARGIN and len(liars) >= checkers
-        return len(liars) > self._budget or (is_chancy and not verdict["disputed"])
+        return len(liars) > rules["validators"] // 3 or (is_chancy and not verdict["disputed"])
 
     def is_past_budget(self, place: Place) -> bool:
         """Whether liars and the missing were ever over n - q in its life, while a quorum was up."""
         start, end = self._life(place)
         liars = {v for f in self._liars if f.start <= end and start < f.end for v in f.members}
         edges = {edge for f in self._faults for edge in (f.start, f.end) if start < edge < end}
+        seatings, verdict = self._history.seatings, self._history.first_seen[place].verdict
+        edges |= {moment for moment, _ in seatings if start < moment < end}
+        judges = seats_of(self._history.eras.judges_of(verdict))
+        staying = frozenset(seat for seat in judges if self._history.eras.stays(verdict, seat))
         for moment in (start, *edges):
             active = [fault for fault in self._faults if fault.covers(moment)]
-            up = scenario.largest_island(self._history.rules["validators"], active)
+            seats = scenario.seated_at(seatings, moment)
+            has_quorum = scenario.is_quorum(scenario.largest_island(seats, active), seats)
+            up = scenario.largest_island(seats | judges, active) & staying
             honest = up - liars - {v for f in active if f.disables() for v in f.members}
-            if len(honest) < self._history.quorum <= len(up):
+            if has_quorum and not scenario.is_quorum(honest, judges):
                 return True
         return False
 

@@ -4,9 +4,10 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import count, takewhile
+from math import inf
 
 from checker import formats, scenario
-from checker.eras import Eras, Operator, Tenure, era_of
+from checker.eras import Eras, Operator, Tenure, era_of, seats_of
 from checker.formats import Json, Place
 from checker.record import Event, Exchange, Record
 
@@ -43,7 +44,6 @@ class History:
         self.genesis = record.setup.genesis
         self.rules = self.genesis["rules"]
         """The first. A block's own are `eras.rules_of` its verdict."""
-        self.quorum = formats.quorum(self.rules)
         self.network = formats.network_id(self.genesis)
         self.faults = scenario.faults(record.setup)
         self.exchanges = sorted(record.exchanges, key=lambda exchange: exchange.received)
@@ -56,6 +56,9 @@ class History:
         self._first_handovers = {era_of(h["view"]): (h, at) for h, at in reversed(self.handovers)}
         known = takewhile(self._first_handovers.__contains__, count())
         self.eras = Eras(self.genesis, [self._first_handovers[era][0] for era in known])
+        self.seatings: scenario.Seatings = [(-inf, seats_of(self.genesis))]
+        for era, committee in enumerate(self.eras.committees[1:]):
+            self.seatings.append((self._first_handovers[era][1].received, seats_of(committee)))
         self.first_seen: dict[Place, Sighting] = {}
         self.verdicts: dict[Place, Json] = {}
         """The first whole verdict seen on each block."""

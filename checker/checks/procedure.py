@@ -120,7 +120,7 @@ def _may_look_bad(rules: Json, reports: list[Json]) -> bool:
 def _may_be_hopeless(history: History, verdict: Json, votes: list[Json]) -> bool:
     """The same from protocol 5 on: it is bad, or too many abstain or are gone for a quorum."""
     rules, place = history.eras.rules_of(verdict), formats.place(verdict)
-    faulty = rules["validators"] - history.quorum
+    faulty = rules["validators"] - formats.quorum(rules)
     guarded = {each["finding"] for each in verdict["reports"] if formats.is_guarded(each)}
     is_bad = "valid" not in guarded if guarded else _may_look_bad(rules, votes)
     overrun_us = rules["overrun_us"]
@@ -148,13 +148,13 @@ def _check_window(history: History, verdict: Json, votes: list[Json], findings: 
     rules = history.eras.rules_of(verdict)
     deadline_us = verdict["disputed_us"] + rules["window_us"]
     count = len(verdict["reports"])
-    may_be_cut = count < history.quorum and _may_be_cut(history, verdict, votes)
+    may_be_cut = count < formats.quorum(rules) and _may_be_cut(history, verdict, votes)
     if may_be_cut and verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
         deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
     early_us = deadline_us - verdict["closed_us"]
     findings.expect(
         "window",
-        count >= history.quorum or early_us <= 0,
+        count >= formats.quorum(rules) or early_us <= 0,
         f"{formats.place(verdict)} closed {early_us} us early, with {count} reports",
     )
 

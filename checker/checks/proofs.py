@@ -41,20 +41,24 @@ def is_bls_signed(key: G2Point, message: bytes, tag: bytes, signature: str) -> b
     return key != G2Point.identity() and GT.pairing_check([point, -hashed], [G2Point(), key])
 
 
-def voting_keys(genesis: Json) -> list[G2Point]:
-    keys = (validator["identity"]["voting_key"] for validator in genesis["validators"])
-    return [G2Point.from_compressed_bytes(bytes.fromhex(key)) for key in keys]
+def voting_keys(committee: Json) -> dict[int, G2Point]:
+    """By seat."""
+    members = committee["validators"]
+    keys = {seat: members[seat]["identity"]["voting_key"] for seat in eras.seats_of(committee)}
+    return {seat: G2Point.from_compressed_bytes(bytes.fromhex(key)) for seat, key in keys.items()}
 
 
 @or_malformed
-def certificate_flaw(finality: Json, network: bytes, keys: list[G2Point], q: int) -> str | None:
+def certificate_flaw(
+    finality: Json, network: bytes, keys: dict[int, G2Point], q: int
+) -> str | None:
     certificate = finality["certificate"]
     bits = int.from_bytes(bytes.fromhex(certificate["signers"]), "little")
-    if bits >> len(keys):
+    if bits & ~sum(1 << seat for seat in keys):
         return "names a signer who is not a validator"
     if bits.bit_count() < q:
         return f"has {bits.bit_count()} signers, not {q}"
-    total = sum((key for v, key in enumerate(keys) if bits >> v & 1), G2Point.identity())
+    total = sum((key for v, key in keys.items() if bits >> v & 1), G2Point.identity())
     vote = formats.finalize_vote(network, finality)
     return None if is_bls_signed(total, vote, VOTE_TAG, certificate["signature"]) else "is forged"
 
@@ -81,7 +85,6 @@ class Lineage:
     def __init__(self, known: eras.Eras) -> None:
         self._eras = known
         self._network = formats.network_id(known.committees[0])
-        self._quorum = formats.quorum(known.committees[0]["rules"])
         self._keys = [voting_keys(committee) for committee in known.committees]
 
     def finality_flaw(self, finality: Json, era: int) -> str | None:
@@ -93,7 +96,8 @@ class Lineage:
             header["height"] > end["header"]["height"] for end in self._eras.handovers[era:][:1]
         ):
             return f"is later than the end of era {era}"
-        return certificate_flaw(finality, self._network, self._keys[era], self._quorum)
+        quorum = formats.quorum(self._eras.committees[era]["rules"])
+        return certificate_flaw(finality, self._network, self._keys[era], quorum)
 
     @or_malformed
     def handover_flaw(self, handover: Json) -> str | None:
@@ -110,11 +114,21 @@ class Lineage:
         if any(header != first["header"] for first in self._eras.handovers[era:][:1]):
             return f"is a second end of era {era}"
         members = (m for past in self._eras.committees[: era + 1] for m in past["validators"])
-        used = {member["identity"]["signing_key"] for member in members}
+        used = {member["identity"]["signing_key"] for member in members if member}
         for _, validator, identity in eras.new_identities(handover):
             if identity["signing_key"] in used or not proves_possession(identity):
                 return f"gives {validator} a key that is used, or has no proof of possession"
-        return self.finality_flaw(handover, era)
+        return self.finality_flaw(handover, era) or self._pace_flaw(handover, era)
+
+    def _pace_flaw(self, handover: Json, era: int) -> str | None:
+        """As seats come or go, those who stay must be a quorum of both sets."""
+        before = self._eras.committees[era]
+        after = eras.applied(before, handover)
+        gone = {seat for kind, seat, _ in eras.seat_changes(handover) if kind != "keys"}
+        staying = len(eras.seats_of(before) - gone)
+        needed = max(formats.quorum(committee["rules"]) for committee in (before, after))
+        is_resized = eras.seats_of(before) != eras.seats_of(after)
+        return f"keeps {staying} seats, not {needed}" if is_resized and staying < needed else None
 
     @or_malformed
     def stakes_flaw(self, proof: Json) -> str | None:

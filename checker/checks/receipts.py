@@ -132,7 +132,7 @@ def _check_answers(history: History, findings: Findings) -> None:
             findings.expect("answers", post.retry_after, f"{post} got a 503 without Retry-After")
     for post in history.reports:
         # The node may be in another era than the key.
-        has_changed = len(history.eras.tenures[post.body["message"]["validator"]]) > 1
+        has_changed = history.eras.has_changed_keys(post.body["message"]["validator"])
         _check_receipt(
             post,
             (403, 404, 422) if has_changed else (404, 422),

@@ -99,7 +99,8 @@ def _check_reason(history: History, verdict: Json, findings: Findings) -> None:
     elif not verdict["disputed"]:
         fitting = ["refused", "unavailable", "unchecked"]
     else:
-        fitting = ["disputed"] + ["unavailable"] * (len(verdict["reports"]) < history.quorum)
+        lacks_quorum = len(verdict["reports"]) < history.eras.quorum_of(verdict)
+        fitting = ["disputed"] + ["unavailable"] * lacks_quorum
     flaw = f"{formats.place(verdict)} gives the reason {verdict['reason']}, not one of {fitting}"
     findings.expect("reason", verdict["reason"] in fitting, flaw)
 
@@ -109,7 +110,7 @@ def _check_sides(history: History, verdict: Json, findings: Findings) -> None:
         return
     reports = first_reports(verdict["reports"])
     rules = history.eras.rules_of(verdict)
-    sides = Tally(rules, reports).sides if len(reports) >= history.quorum else {}
+    sides = Tally(rules, reports).sides if len(reports) >= formats.quorum(rules) else {}
     stated = [(penalty["validator"], penalty["side"]) for penalty in verdict["penalties"]]
     flaw = f"{formats.place(verdict)} has the penalties {stated}, not {sides}"
     findings.expect("rule", stated == list(sides.items()), flaw)
@@ -160,7 +161,7 @@ def _check_slashes(history: History, verdict: Json, findings: Findings) -> None:
         )
         findings.expect(
             "within-factor",
-            near < history.quorum,
+            near < formats.quorum(rules),
             f"validator {validator} is slashed on {formats.place(verdict)}, though near {near}",
         )
 

@@ -16,6 +16,7 @@ from checker.checks import (
 )
 from checker.checks.findings import Findings
 from checker.checks.history import History
+from checker.formats import MOST_SEATS
 from checker.record import BadInput, Record
 from checker.scenario import Fault
 
@@ -24,7 +25,7 @@ def check_record(
     record: Record, outages: Sequence[timing.Period], downtimes: Sequence[Fault] = ()
 ) -> Findings:
     """Only declared faults excuse anything: a node's silence may be its own failure."""
-    everyone = frozenset(range(len(record.setup.genesis["validators"])))
+    everyone = frozenset(range(MOST_SEATS))
     history = History(record, [*downtimes, *(Fault("crash", *span, everyone) for span in outages)])
     if not history.sightings:
         raise BadInput("no node served a verdict in this record, so it shows no promise to hold")

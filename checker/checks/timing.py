@@ -9,7 +9,7 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.receipts import is_in, receipt
 from checker.formats import Place
-from checker.scenario import Fault
+from checker.scenario import Fault, Seatings
 
 Period = tuple[float, float]
 
@@ -18,11 +18,12 @@ DEADLINE_S = 60.0
 FAULT_ONSET_S = 1.0
 
 
-def outages(validators: int, q: int, faults: list[Fault]) -> list[Period]:
-    edges = sorted({edge for fault in faults for edge in (fault.start, fault.end)})
+def outages(seatings: Seatings, faults: list[Fault]) -> list[Period]:
+    edges = {edge for fault in faults for edge in (fault.start, fault.end)}
     periods: list[Period] = []
-    for start, end in pairwise(edges):
-        if len(scenario.largest_island(validators, [f for f in faults if f.covers(start)])) < q:
+    for start, end in pairwise(sorted(edges | {start for start, _ in seatings})):
+        seats, active = scenario.seated_at(seatings, start), [f for f in faults if f.covers(start)]
+        if not scenario.is_quorum(scenario.largest_island(seats, active), seats):
             joins = periods and periods[-1][1] == start
             periods.append((periods.pop()[0] if joins else start, end))
     return periods
@@ -33,8 +34,8 @@ def time_with_quorum(excused: list[Period], start: float, end: float) -> float:
 
 
 def check(history: History, findings: Findings) -> None:
-    validators, declared = history.rules["validators"], history.declared
-    excused = outages(validators, history.quorum, history.faults + declared)
+    seatings, declared = history.seatings, history.declared
+    excused = outages(seatings, history.faults + declared)
     submissions = _submissions(history)
     for block, start in submissions.items():
         seen = history.first_seen.get(block)
@@ -48,7 +49,7 @@ def check(history: History, findings: Findings) -> None:
 
     # Across a one-way cut some votes still travel, so it is no proof that a quorum is impossible.
     certain = [replace(f, start=f.start + FAULT_ONSET_S) for f in history.faults if not f.one_way]
-    for period in outages(validators, history.quorum, certain + declared):
+    for period in outages(seatings, certain + declared):
         _check_standstill(history, period, findings)
     _check_recovery(history, excused, findings)
 
@@ -61,6 +62,11 @@ def _submissions(history: History) -> dict[Place, float]:
     return {place: block["submitted_s"] for place, block in history.known_blocks().items()}
 
 
+def _seated_throughout(seatings: Seatings, start: float) -> frozenset[int]:
+    later = (seats for moment, seats in seatings if moment > start)
+    return scenario.seated_at(seatings, start).intersection(*later)
+
+
 def _check_recovery(history: History, excused: list[Period], findings: Findings) -> None:
     """A quorum's verdicts would hide a node that crashed, hung or never caught up."""
     end = history.last_answered
@@ -68,7 +74,7 @@ def _check_recovery(history: History, excused: list[Period], findings: Findings)
     if start < 0 or time_with_quorum(excused, start, end) < end - start:
         return
     faults = [f for f in history.faults + history.declared if f.end > start and f.start < end]
-    up = scenario.largest_island(history.rules["validators"], faults)
+    up = scenario.largest_island(_seated_throughout(history.seatings, start), faults)
     if history.record.setup.are_followers:
         up = set(range(len(history.record.setup.apis)))
     seen = (seen for seen in history.first_seen.values() if seen.source.received < start)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from queue import Full, Queue
 
-from checker.eras import new_identities
+from checker.eras import Eras
 from checker.formats import Json, Place, place
 from checker.recording.client import Client
 
@@ -53,8 +53,9 @@ class Readers:
             path = f"/v1/handovers?from={len(self.handovers)}"
             if page := self._client.get(self._client.pick(), path):
                 self.handovers += page["handovers"]
-                for handover in page["handovers"]:
-                    self.generations.update(seat for _, seat, _ in new_identities(handover))
+                if page["handovers"]:
+                    tenures = Eras(self._client.setup.genesis, self.handovers).tenures
+                    self.generations = +Counter({s: len(held) - 1 for s, held in tenures.items()})
 
     def follow_reports(self) -> None:
         after = 0

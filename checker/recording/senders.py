@@ -138,7 +138,7 @@ class Senders:
         altered = deepcopy(signed)
         if formats.is_report(message):
             altered["message"]["reading"]["time_us"] += 1
-            stranger = message | {"validator": self._rules["validators"]}
+            stranger = message | {"validator": formats.MOST_SEATS}
         else:
             altered["message"]["units"] += 1
             stranger = message | {"shard": 1024}  # No motion can add it.

@@ -18,8 +18,8 @@ RULES = dict(
         strict=True,
     )
 )
-VOTING_SECRETS = ((11, 13, 17, 19), (23, 13, 17, 19))
-"""By era. The slashed validator 0 is replaced."""
+VOTING_SECRETS = ((11, 13, 17, 19, 29, 31, 37), (23, 13, 17, 19))
+"""By era. The slashed validator 0 is replaced, and tests may add seats from 4 on."""
 HANDOVER_US = 40_000_000
 CLAIMS_US = [600_900, 700_000, 800_000, 900_000]
 VOUCH_US = 600_777

@@ -21,6 +21,8 @@ from checker.tests.sample import (
     verdicts,
 )
 
+THIRTY = [(0.0, frozenset(range(30)))]
+
 
 class Checks(unittest.TestCase):
     def test_the_sample_passes_and_exercises_every_check(self) -> None:
@@ -192,19 +194,19 @@ class Outages(unittest.TestCase):
     def test_exactly_a_quorum_is_no_outage_and_one_fewer_is(self) -> None:
         third = Fault("crash", 10, 60, frozenset(range(10)))
         one_more = Fault("pause", 35, 47, frozenset([10]))
-        self.assertEqual(outages(30, 20, [third]), [])
-        self.assertEqual(outages(30, 20, [third, one_more]), [(35, 47)])
+        self.assertEqual(outages(THIRTY, [third]), [])
+        self.assertEqual(outages(THIRTY, [third, one_more]), [(35, 47)])
 
     def test_either_side_of_a_partition_may_be_the_quorum(self) -> None:
         for size, expected in ((10, []), (11, [(1, 2)]), (19, [(1, 2)]), (20, [])):
             cut = Fault("partition", 1, 2, frozenset(range(size)))
-            self.assertEqual(outages(30, 20, [cut]), expected)
+            self.assertEqual(outages(THIRTY, [cut]), expected)
 
     def test_two_sites_that_lose_each_other_are_joined_by_any_third(self) -> None:
         cut = Fault("partition", 1, 9, frozenset(range(14)), opposite=frozenset(range(14, 28)))
         for bridges_down, expected in (([28], []), ([28, 29], [(3, 4)])):
             crash = Fault("crash", 3, 4, frozenset(bridges_down))
-            self.assertEqual(outages(30, 20, [cut, crash]), expected)
+            self.assertEqual(outages(THIRTY, [cut, crash]), expected)
 
     def test_a_declared_outage_excuses_delay_and_forbids_progress(self) -> None:
         sample = Sample()

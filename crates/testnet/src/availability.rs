@@ -2,7 +2,7 @@
 
 use crate::{
     plan::Plan,
-    records::Silence,
+    records::{Seated, Silence},
     scenario::{Event, Kind},
 };
 use lattice_protocol::ValidatorId;
@@ -13,24 +13,38 @@ pub struct Availability<'a> {
     silences: &'a [Silence],
     /// Whether a link that works in one direction only counts as cut.
     needs_both_ways: bool,
+    /// Each set of seats, with the time from which it votes.
+    seatings: Vec<(f64, Seated)>,
 }
 
 impl<'a> Availability<'a> {
     /// Its outages are the times for which P5 promises nothing.
     pub fn promised(plan: &'a Plan, silences: &'a [Silence]) -> Self {
-        Self { plan, silences, needs_both_ways: true }
+        let seatings = vec![(f64::NEG_INFINITY, Seated::at_first(plan))];
+        Self { plan, silences, needs_both_ways: true, seatings }
     }
 
     /// Its outages are the times at which no quorum can possibly have signed.
     pub fn possible(plan: &'a Plan) -> Self {
-        Self { plan, silences: &[], needs_both_ways: false }
+        Self { needs_both_ways: false, ..Self::promised(plan, &[]) }
+    }
+
+    /// With the sets that followed the genesis file's.
+    pub fn reseated(mut self, later: Vec<(f64, Seated)>) -> Self {
+        self.seatings.extend(later);
+        self
+    }
+
+    fn seated_at(&self, time_s: f64) -> &Seated {
+        let begun = self.seatings.iter().rfind(|(from_s, _)| *from_s <= time_s);
+        &begun.unwrap_or(&self.seatings[0]).1
     }
 
     /// The validators of the connected quorum at this time. Empty if there is none.
     pub fn quorum_at(&self, time_s: f64) -> Vec<ValidatorId> {
         let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
         let active: Vec<_> = self.plan.scenario.events.iter().filter(|e| e.covers(time)).collect();
-        let mut is_up = vec![true; self.plan.rules().validators.into()];
+        let (seated, mut is_up) = (self.seated_at(time_s), vec![true; self.plan.machines.len()]);
         let silent = self.silences.iter().filter(|s| (s.from_s..=s.until_s).contains(&time_s));
         let stopped = active.iter().filter(|event| self.silences_members(event));
         let stopped = stopped.flat_map(|event| self.plan.members(event)).copied();
@@ -40,18 +54,20 @@ impl<'a> Availability<'a> {
         let divides = |event: &&Event| matches!(event.kind, Kind::Partition { one_way } if !one_way || self.needs_both_ways);
         let partitions: Vec<_> = active.into_iter().filter(divides).collect();
         let up = (0..).zip(is_up).filter_map(|(validator, is_up)| is_up.then_some(validator));
-        let island = self.plan.largest_island(&partitions, up);
-        if island.len() >= self.plan.rules().quorum() { island } else { Vec::new() }
+        let island = self.plan.largest_island(&partitions, up.filter(|it| seated.0.contains(it)));
+        if island.len() >= seated.quorum() { island } else { Vec::new() }
     }
 
     fn silences_members(&self, event: &Event) -> bool {
         event.kind.stops_process() || matches!(event.kind, Kind::Lag { loss, .. } if loss >= 1.0)
     }
 
-    /// The spans before `end_s` in which no event and no silence begins or ends, in order.
+    /// The spans before `end_s` in which no event, silence or set of seats begins or ends, in order.
     pub fn steady_spans(&self, end_s: f64) -> Vec<Range<f64>> {
         let planned = self.plan.scenario.events.iter().flat_map(|e| [Some(e.at), e.until]);
         let observed = self.silences.iter().flat_map(|silence| [silence.from_s, silence.until_s]);
+        let reseated = self.seatings[1..].iter().map(|&(from_s, _)| from_s);
+        let observed = observed.chain(reseated);
         let edges = planned.flatten().map(|edge| edge.as_secs_f64()).chain(observed).chain([0.0]);
         let mut edges: Vec<f64> = edges.filter(|&edge| edge < end_s).chain([end_s]).collect();
         edges.sort_by(f64::total_cmp);

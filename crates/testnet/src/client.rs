@@ -12,7 +12,7 @@ mod watcher;
 use crate::{
     clock::ScenarioClock,
     plan::Plan,
-    records::{BlockRecord, Estimates, Measurements, Records, Served, Silence, files},
+    records::{BlockRecord, EraEnd, Estimates, Measurements, Records, Served, Silence, files},
     scenario::VERDICT_LIMIT,
     tell,
 };
@@ -56,6 +56,8 @@ pub struct Observer {
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
     estimates: Mutex<Estimates>,
+    /// Each with the time at which it was first seen.
+    handovers: Mutex<Vec<(f64, EraEnd)>>,
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -71,10 +73,11 @@ impl Observer {
     ) -> Result<Arc<Self>> {
         let connections = Client::new("");
         let mut earlier = meter::recall(&out.join(files::TALLIES));
+        let first_seats = plan.scenario.first_rules().validators;
         let node = |(id, url): (_, String)| Node {
             id,
             api: connections.at(&url),
-            is_healthy: true.into(),
+            is_healthy: (id < first_seats).into(),
             tally: Mutex::new(earlier.next().unwrap_or_default()),
         };
         Ok(Arc::new(Self {
@@ -83,6 +86,7 @@ impl Observer {
             sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
             history: Mutex::default(),
             estimates: Mutex::default(),
+            handovers: Mutex::default(),
             out: out.to_owned(),
             plan,
             clock,
@@ -152,6 +156,7 @@ impl Observer {
             usage: tallies().map(|(_, tally)| tally.usage()).collect(),
             silences: silences.chain(unreachable).chain(away).collect(),
             eras,
+            handovers_s: locked(&self.handovers).iter().map(|&(seen_s, _)| seen_s).collect(),
             ..Measurements::default()
         };
         let (genesis, blocks) = (self.genesis.clone(), sightings.blocks.clone());

@@ -13,7 +13,7 @@ pub use machines::{HardwareChange, PlannedMachine};
 
 use crate::scenario::{EVERYONE, Event, Kind, Pick, Scenario};
 use blocks::Order;
-use lattice_protocol::{Digest, LaneCount, Rules, ValidatorId};
+use lattice_protocol::{Digest, INITIAL_STAKE, LaneCount, Rules, ValidatorId};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, time::Duration};
@@ -53,6 +53,17 @@ impl Plan {
 
     pub fn rules(&self) -> &Rules {
         &self.scenario.rules
+    }
+
+    /// As a genesis file lists them, which is not at all unless a group has its own.
+    pub fn first_stakes(&self) -> Vec<u64> {
+        let mut stakes = Vec::new();
+        for (name, group) in &self.scenario.groups {
+            let Some(stake) = group.stake else { continue };
+            stakes.resize(self.scenario.first_rules().validators.into(), INITIAL_STAKE);
+            self.groups[name].iter().for_each(|&member| stakes[usize::from(member)] = stake);
+        }
+        stakes
     }
 
     pub fn lanes(&self, validator: ValidatorId, now: Duration) -> LaneCount {
@@ -207,7 +218,14 @@ fn fill_groups(scenario: &Scenario, slowness: &[f64]) -> BTreeMap<String, Vec<Va
     let mut groups = BTreeMap::from([(EVERYONE.to_owned(), free.clone())]);
     let by_speed =
         |a: &u16, b: &u16| slowness[usize::from(*a)].total_cmp(&slowness[usize::from(*b)]);
+    for name in scenario.joining_groups().rev() {
+        let first = free.len().saturating_sub(scenario.groups[name].count.into());
+        groups.insert(name.clone(), free.split_off(first));
+    }
     for (index, (name, group)) in scenario.groups.iter().enumerate() {
+        if groups.contains_key(name) {
+            continue;
+        }
         match group.pick {
             Pick::Random => free.shuffle(&mut scenario.rng("group", index as u64)),
             Pick::Slowest => free.sort_by(|a, b| by_speed(b, a)),

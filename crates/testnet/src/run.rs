@@ -17,6 +17,7 @@ use crate::{
     records::{Cluster, HostFigures, Records, files},
     scenario::{ScenarioArgs, VERDICT_LIMIT},
     tell,
+    validator::write_newcomers,
 };
 use anyhow::Result;
 use fleet::Fleet;
@@ -166,9 +167,11 @@ impl Site {
     /// Clears what an earlier run left, and writes what validators read.
     fn begin(&self, session: Session) -> Result<Session> {
         self.folders.reset()?;
-        let (seed, rules) = (self.plan.scenario.seed, self.plan.rules().clone());
+        let (seed, rules) = (self.plan.scenario.seed, self.plan.scenario.first_rules());
         let genesis = Genesis::for_test(seed, rules, |validator| self.layout.address(validator));
-        let genesis = Genesis { reference_probe_ns: session.reference_probe_ns, ..genesis };
+        let (reference_probe_ns, stakes) = (session.reference_probe_ns, self.plan.first_stakes());
+        let genesis = Genesis { reference_probe_ns, stakes, ..genesis };
+        write_newcomers(&self.plan, |validator| self.layout.address(validator), &self.folders.out)?;
         files::write_scenario(&self.folders.out, &self.plan.scenario)?;
         files::write_json(&self.folders.out.join(files::GENESIS), &genesis)?;
         if self.layout.is_spread() {

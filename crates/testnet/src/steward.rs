@@ -1,13 +1,15 @@
 //! Plays the operators for the events that change a network: which motions they
 //! make and approve, given a ledger. Processes and the simulator share this code.
 
+mod resizing;
+
 use crate::{
     plan::{Plan, PlannedBlock},
     scenario::Kind,
 };
 use lattice_api::wire::{MotionEntry, Stage};
 use lattice_protocol::{
-    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Secret, StakeChange,
+    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Seats, Secret, StakeChange,
     ValidatorId,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -23,6 +25,8 @@ pub fn secret(seed: u64, validator: ValidatorId, generation: u64) -> Secret {
 #[derive(Clone, Default)]
 struct Seat {
     address: String,
+    /// The genesis lacks it, and it has not been added yet.
+    is_awaited: bool,
     generation: u64,
     rotations: usize,
     stake_changes: usize,
@@ -42,7 +46,9 @@ impl Plan {
 
 pub struct Steward {
     plan: Arc<Plan>,
+    /// One for each machine.
     seats: Vec<Seat>,
+    seated: Seats,
     open_shards: BTreeSet<u16>,
 }
 
@@ -58,11 +64,13 @@ pub struct Outlook<'a> {
 impl Steward {
     /// `None` if the scenario changes nothing. A newcomer takes over its seat's `address`.
     pub fn new(plan: &Arc<Plan>, address: impl Fn(ValidatorId) -> String) -> Option<Self> {
-        let seat = |validator| Seat { address: address(validator), ..Seat::default() };
+        let first = plan.scenario.first_rules().validators;
+        let seat = |id| Seat { address: address(id), is_awaited: id >= first, ..Seat::default() };
         let is_needed = plan.scenario.events.iter().any(|event| event.kind.makes_changes());
         is_needed.then(|| Self {
             plan: plan.clone(),
             seats: (0..plan.rules().validators).map(seat).collect(),
+            seated: Seats::full(first),
             open_shards: (0..plan.rules().shards).collect(),
         })
     }
@@ -81,10 +89,11 @@ impl Steward {
             seat.stake_changes += 1;
             seat.stake_revision += 1;
         }
+        self.seated = self.seated.after(changes);
         for change in changes {
             let Some((validator, _)) = change.new_identity() else { continue };
             let seat = &mut self.seats[usize::from(validator)];
-            seat.generation += 1;
+            seat.generation += u64::from(!std::mem::take(&mut seat.is_awaited));
             seat.stake_revision += u32::from(change.gives_a_seat());
             seat.rotations += usize::from(!change.gives_a_seat());
         }
@@ -107,30 +116,34 @@ impl Steward {
 
     /// Just enough for every open motion to pass.
     pub fn approvals(&self, motions: &[MotionEntry]) -> Vec<Approval> {
-        let (rules, mut wanted) = (self.plan.rules(), Vec::new());
+        let mut wanted = Vec::new();
         for MotionEntry { id, stage, .. } in motions {
             let Stage::Open { approvals, .. } = stage else { continue };
-            let others = (0..rules.validators).filter(|id| approvals.binary_search(id).is_err());
-            let others = others.take(rules.quorum().saturating_sub(approvals.len()));
+            let others = self.seated.ids().filter(|id| approvals.binary_search(id).is_err());
+            let others = others.take(self.seated.quorum().saturating_sub(approvals.len()));
             wanted.extend(others.map(|validator| Approval { validator, motion: *id }));
         }
         wanted
     }
 
-    /// Those that motions wait for, each with its key. A seat's process plays its next operator too,
-    /// so that one is in reach.
-    pub fn arrivals(&self, motions: &[MotionEntry]) -> Vec<(Arrival, Secret)> {
+    /// Those that motions wait for.
+    pub fn arrivals(&self, motions: &[MotionEntry]) -> Vec<Arrival> {
         let mut wanted = Vec::new();
         for MotionEntry { motion, stage, .. } in motions {
             let Stage::Open { awaited, novices, .. } = stage else { continue };
             let is_due = |it: &Arrival| novices.is_empty() && awaited.contains(&it.validator);
-            let due = motion.arrivals().filter(|(it, _)| is_due(it));
-            wanted.extend(due.map(|(arrival, _)| (arrival, self.key(arrival.validator, 1))));
+            wanted.extend(motion.arrivals().map(|(arrival, _)| arrival).filter(is_due));
         }
         wanted
     }
 
-    /// The next few, each with its author. At most one of them needs approvals.
+    /// A seat's process plays its next operator too, so that one is in reach. `None` for a new seat,
+    /// whose own process must answer.
+    pub fn successor(&self, validator: ValidatorId) -> Option<Secret> {
+        self.seated.contains(validator).then(|| self.key(validator, 1))
+    }
+
+    /// The next few, each with its author. None needs approvals while others still do.
     pub fn motions(&self, now: Duration, outlook: &Outlook) -> Vec<(ValidatorId, Vec<Change>)> {
         let pending = outlook.motions.iter().flat_map(|entry| &entry.motion.changes);
         let staked = pending.clone().filter_map(Change::stake).map(|stake| stake.validator);
@@ -140,14 +153,15 @@ impl Steward {
         busy.extend(&authors);
 
         let mut motions = Vec::new();
-        let changes = if authors.is_empty() {
-            self.joint_changes(now, outlook, &staked.chain(busy.clone()).collect())
-        } else {
-            Vec::new()
+        let joint = match self.joint_changes(now, outlook, &staked.chain(busy.clone()).collect()) {
+            _ if !authors.is_empty() => Vec::new(),
+            changes if changes.is_empty() => self.next_resizing(now, outlook),
+            changes => vec![changes],
         };
-        busy.extend(changes.iter().filter_map(Change::validator));
-        let seats = 0..self.plan.rules().validators;
-        if let Some(author) = seats.clone().find(|id| !changes.is_empty() && !busy.contains(id)) {
+        busy.extend(joint.iter().flatten().filter_map(Change::validator));
+        let seats = self.seated.ids();
+        for changes in joint {
+            let Some(author) = seats.clone().find(|id| !busy.contains(id)) else { break };
             busy.insert(author);
             motions.push((author, changes));
         }
@@ -174,12 +188,13 @@ impl Steward {
         outlook: &Outlook,
         busy: &BTreeSet<ValidatorId>,
     ) -> Vec<Change> {
-        let rules =
-            Rules { shards: outlook.coming_rules.shards, ..self.plan.scenario.rules_at(now) };
+        // These follow the shards and the seats.
+        let Rules { validators, shards, backers, checkers, .. } = *outlook.coming_rules;
+        let rules = Rules { validators, shards, backers, checkers, ..self.plan.scenario.rules_at(now) };
         let rules = (rules != *outlook.coming_rules).then_some(Change::Rules(rules));
         let leaves = |&&id: &&ValidatorId| {
             let mut events = self.plan.events_of(id);
-            !busy.contains(&id)
+            self.seated.contains(id) && !busy.contains(&id)
                 && events.any(|event| event.kind == Kind::ReplaceSlashed && event.covers(now))
         };
         let reseat = |&validator: &ValidatorId| Change::Seat {
@@ -188,8 +203,8 @@ impl Steward {
             address: self.seats[usize::from(validator)].address.clone(),
         };
         let leavers =
-            outlook.slashed.iter().filter(leaves).take(self.plan.rules().seats_given_at_once());
-        let free = (0..self.plan.rules().validators).filter(|id| !busy.contains(id));
+            outlook.slashed.iter().filter(leaves).take(outlook.coming_rules.seats_given_at_once());
+        let free = self.seated.ids().filter(|id| !busy.contains(id));
         let stakes = free.filter_map(|validator| self.stake_change(validator, now));
         let changes = rules.into_iter().chain(self.shard_changes(now, outlook)).chain(stakes);
         changes.chain(leavers.map(reseat)).take(MAX_MOTION_CHANGES).collect()

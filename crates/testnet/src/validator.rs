@@ -4,6 +4,7 @@ mod keys;
 mod liar;
 mod logs;
 mod meter;
+mod newcomers;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod uplink;
 
 pub use liar::ScriptedLiar;
 pub use meter::TrafficMeter;
+pub(crate) use newcomers::{members, write_newcomers};
 pub use socket::FaultySocket;
 
 use crate::{
@@ -24,7 +26,7 @@ use anyhow::{Result, ensure};
 use keys::SeatKeys;
 use lattice_execution::CpuShare;
 use lattice_link::UdpSocket;
-use lattice_node::{Setup, begin_log};
+use lattice_node::{Setup, begin_log, find_seat};
 use lattice_protocol::{Committee, Genesis, ValidatorId};
 use lattice_store::{FolderDisk, SigningDisk, SigningFile};
 use meter::MeteredTap;
@@ -87,7 +89,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let genesis: Genesis = files::read_json(&args.run.join(files::GENESIS))?;
     ensure!(genesis.testnet, "a test validator runs only in a test network");
     lattice_process::run(args.listen, async || {
-        let socket = UdpSocket::bind(args.listen, &genesis)?;
+        let everyone = Genesis { validators: members(&plan, &genesis, &args.run)?, ..genesis.clone() };
+        let socket = UdpSocket::bind(args.listen, &everyone)?;
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
         let clock = clock.without_io();
@@ -101,26 +104,31 @@ pub fn run(args: Args) -> Result<ExitCode> {
         std::fs::create_dir_all(&signing)?;
         let signing = Arc::new(SigningFile::open(signing.join("record"))?);
         // No block is submitted before the start, and some validators may never come up.
-        if !args.run.join(files::START).exists() && signing.read()?.is_empty() {
+        let is_founder = committee.seats().contains(me);
+        if is_founder && !args.run.join(files::START).exists() && signing.read()?.is_empty() {
             begin_log(signing.clone(), committee.id(), me)?;
         }
         let traffic = TrafficMeter::open(&args.run, me)?;
         let tap = MeteredTap {
             liar,
             me,
-            validators: plan.rules().validators,
+            validators: committee.rules().validators,
             clock: clock.clone(),
             traffic: traffic.clone(),
             heights: SharedLog::open(&args.run.join(files::HEIGHTS))?,
         };
-        let socket = FaultySocket::new(socket, &committee.genesis().validators, plan, me, clock);
+        let socket = FaultySocket::new(socket, &everyone.validators, plan, me, clock);
+        let (mut socket, disk) = (socket.metered(traffic), Arc::new(FolderDisk::open(&args.data)?));
+        if !is_founder {
+            find_seat(&committee, &keys.in_use(), disk.clone(), signing.clone(), &mut socket).await?;
+        }
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
             committee,
-            disk: Arc::new(FolderDisk::open(&args.data)?),
+            disk,
             signing,
-            socket: Box::new(socket.metered(traffic)),
+            socket: Box::new(socket),
             tap: Some(Box::new(tap)),
             worker,
             outputs,

@@ -11,8 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub fn disagreements(records: &Records) -> Vec<String> {
     let mut breaches = gaps_and_repeats(records);
-    let availability = Availability::promised(&records.plan, &records.measurements.silences);
-    let connected = availability.quorum_at(records.measurements.end_s);
+    let connected = records.availability().quorum_at(records.measurements.end_s);
     // Without a quorum at the end, there may be no node left to serve the last verdicts.
     if !connected.is_empty() {
         breaches.extend(vanished(records));
@@ -76,7 +75,8 @@ fn vanished(records: &Records) -> Vec<String> {
 /// Silence excuses a node, but a network that never came back from a fault must not pass for it.
 fn nobody_left(records: &Records, served: &Served) -> Option<String> {
     let end_s = records.measurements.end_s;
-    let is_expected = !Availability::promised(&records.plan, &[]).quorum_at(end_s).is_empty();
+    let planned = Availability::promised(&records.plan, &[]).reseated(records.reseatings());
+    let is_expected = !planned.quorum_at(end_s).is_empty();
     let has_answered = served.answers.iter().any(|answer| answer.at_s >= end_s);
     (is_expected && !has_answered)
         .then(|| "no validator answered after the drain, so the verdicts may be lost".into())
@@ -108,7 +108,9 @@ struct History {
 
 impl History {
     fn new(records: &Records, served: &Served) -> anyhow::Result<Self> {
-        anyhow::ensure!(served.genesis.rules == *records.plan.rules(), "it has other rules");
+        let (plan, genesis) = (&records.plan, &served.genesis);
+        anyhow::ensure!(genesis.rules == plan.scenario.first_rules(), "it has other rules");
+        anyhow::ensure!(genesis.stakes == plan.first_stakes(), "it has other stakes");
         served.genesis.check_keys()?;
         let leaves: Vec<_> = records.verdicts.iter().map(Verdict::leaf).collect();
         let mut frontier = merkle::Frontier::default();

@@ -32,7 +32,7 @@ pub fn strays(records: &Records) -> Vec<String> {
         Some(about(
             verdict.shard,
             verdict.slot,
-            flaw(records.rules_at(verdict.logged_us), verdict)?,
+            flaw(&records.rules_at(verdict.logged_us), verdict)?,
         ))
     };
     records.verdicts.iter().filter_map(breach).collect()

@@ -2,31 +2,30 @@
 
 use super::is_lie;
 use crate::{
-    availability::Availability,
     plan::Truth,
-    records::Records,
+    records::{Records, Seated},
     scenario::{Event, Kind},
 };
 use lattice_protocol::ValidatorId;
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
 
 /// Of executions gone wrong.
 const BROKEN_SHARE: f64 = 0.5;
 
+/// A time, and validators in order.
+type Span = (Range<f64>, Vec<ValidatorId>);
+
 pub struct Faulty {
-    validators: usize,
+    /// When each seat that was added got its first operator.
+    added_s: BTreeMap<ValidatorId, f64>,
     /// Each span with a quorum, and who was up and connected in it.
-    present: Vec<(Range<f64>, Vec<ValidatorId>)>,
+    present: Vec<Span>,
     /// A group lies while its event is on, and a backer while the block that it lied for is open.
-    liars: Vec<(Range<f64>, Vec<ValidatorId>)>,
+    liars: Vec<Span>,
 }
 
-fn during<'a>(
-    spans: &'a [(Range<f64>, Vec<ValidatorId>)],
-    life: &Range<f64>,
-) -> impl Iterator<Item = &'a Vec<ValidatorId>> {
-    let overlaps = |span: &Range<f64>| span.start <= life.end && life.start < span.end;
-    spans.iter().filter(move |(span, _)| overlaps(span)).map(|(_, validators)| validators)
+fn during<'a>(spans: &'a [Span], life: &Range<f64>) -> impl Iterator<Item = &'a Span> {
+    spans.iter().filter(|(span, _)| span.start <= life.end && life.start < span.end)
 }
 
 /// Whether members count as faulty, since their machines give wrong results.
@@ -40,7 +39,7 @@ fn disables(event: &Event) -> bool {
 impl Faulty {
     pub fn of(records: &Records) -> Self {
         let (plan, end_s) = (&records.plan, records.measurements.end_s);
-        let availability = Availability::promised(plan, &records.measurements.silences);
+        let availability = records.availability();
         let present = availability.steady_spans(end_s).into_iter().filter_map(|span| {
             let time_s = span.start.midpoint(span.end);
             let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
@@ -57,15 +56,23 @@ impl Faulty {
             let lies = verdict?.reports.iter().filter(|report| is_lie(plan, block, report));
             Some((records.life(record), lies.map(|lie| lie.validator).collect()))
         });
-        let (validators, liars) = (plan.rules().validators.into(), groups.chain(backers).collect());
-        Self { validators, present: present.collect(), liars }
+        let (first, mut added_s) = (Seated::at_first(plan), BTreeMap::new());
+        for (from_s, seated) in records.reseatings().iter().rev() {
+            added_s.extend(seated.0.difference(&first.0).map(|&seat| (seat, *from_s)));
+        }
+        Self { added_s, present: present.collect(), liars: groups.chain(backers).collect() }
     }
 
-    /// The most that were faulty at once in a block's life. Time without a quorum is left out,
-    /// since it may delay a verdict but not change it.
-    pub fn most_during(&self, life: &Range<f64>) -> usize {
-        let liars: BTreeSet<_> = during(&self.liars, life).flatten().collect();
-        let honest = |up: &Vec<ValidatorId>| up.iter().filter(|v| !liars.contains(v)).count();
-        during(&self.present, life).map(honest).min().map_or(0, |honest| self.validators - honest)
+    /// The most of a block's judges that were faulty at once in its life. One that has left its seat
+    /// is missing. Time without a quorum is left out, since it may delay a verdict but not change it.
+    pub fn most_during(&self, judges: &Seated, life: &Range<f64>) -> usize {
+        let liars: BTreeSet<_> = during(&self.liars, life).flat_map(|(_, liars)| liars).collect();
+        let faulty = |(span, up): &Span| {
+            // The block may have been sent before the handover, and logged after it.
+            let is_due = |id| self.added_s.get(id).is_none_or(|&added_s| added_s <= span.start);
+            let is_missing = |id| up.binary_search(id).is_err() && is_due(id);
+            judges.0.iter().filter(|&id| liars.contains(id) || is_missing(id)).count()
+        };
+        during(&self.present, life).map(faulty).max().unwrap_or(0)
     }
 }

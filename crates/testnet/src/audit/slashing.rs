@@ -42,7 +42,7 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
     };
     let mut breaches = Vec::new();
     for verdict in &records.verdicts {
-        let rules = records.rules_at(verdict.logged_us);
+        let rules = &records.rules_at(verdict.logged_us);
         for own in verdict.slashed.iter().filter_map(|&slashed| report_of(verdict, slashed)) {
             let close = verdict.reports.iter().filter(|other| are_close(rules, own, other)).count();
             if close >= rules.quorum() {
@@ -57,7 +57,6 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
 
 /// P3.
 pub fn wrong_decisions(records: &Records) -> Vec<String> {
-    let quorum = records.plan.rules().quorum();
     let objector = |seen: &Seen| match seen {
         Seen::Objection(report) => Some(((report.shard, report.slot), report.validator)),
         _ => None,
@@ -68,7 +67,8 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
         None => records.verdicts.iter().any(|verdict| verdict.reason.is_some()),
     };
     let flaw = |verdict: &Verdict| {
-        let rules = records.rules_at(verdict.logged_us);
+        let rules = &records.rules_at(verdict.logged_us);
+        let quorum = rules.quorum();
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
         let reports = || verdict.reports.iter();
         let is_accepted = verdict.decision == Decision::Accept;

@@ -9,7 +9,8 @@ use lattice_protocol::{INITIAL_STAKE, Penalty, Side};
 
 /// P6: a slash takes its share of what the operator has then, and no more.
 pub fn miscounted_losses(records: &Records) -> Vec<String> {
-    let mut stakes = vec![Some(INITIAL_STAKE); records.plan.rules().validators.into()];
+    let mut stakes = Vec::from_iter(records.plan.first_stakes().into_iter().map(Some));
+    stakes.resize(records.plan.machines.len(), Some(INITIAL_STAKE));
     let mut breaches = Vec::new();
     for step in steps(records) {
         let verdict = match step {
@@ -19,7 +20,7 @@ pub fn miscounted_losses(records: &Records) -> Vec<String> {
                     let stake = &mut stakes[usize::from(validator)];
                     *stake = stake.map(|stake| stake.saturating_add_signed(amount));
                 }
-                era.replaced.iter().for_each(|&id| stakes[usize::from(id)] = Some(INITIAL_STAKE));
+                era.newcomers().for_each(|id| stakes[usize::from(id)] = Some(INITIAL_STAKE));
                 continue;
             }
         };

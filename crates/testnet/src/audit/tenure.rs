@@ -65,13 +65,13 @@ pub fn most_liars_seated(records: &Records) -> usize {
                     let meanwhile = records.eras_before(verdict.closed_us).iter().rev();
                     let mut meanwhile =
                         meanwhile.take_while(|era| era.time_us >= verdict.logged_us);
-                    !meanwhile.any(|era| era.replaced.contains(&id))
+                    !meanwhile.any(|era| era.unseats(id))
                 };
                 others.extend(
                     verdict.slashed.iter().filter(|id| !members.contains(id)).filter(stayed),
                 );
             }
-            Step::Handover(era) => others.retain(|id| !era.replaced.contains(id)),
+            Step::Handover(era) => others.retain(|&id| !era.unseats(id)),
         }
         most = most.max(others.len());
     }

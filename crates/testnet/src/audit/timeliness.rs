@@ -32,7 +32,7 @@ pub fn longest_wait_after_heal_s(records: &Records) -> Option<f64> {
 
 pub fn late_or_guessed(records: &Records) -> Vec<String> {
     let (plan, end_s, excused) = (&records.plan, records.measurements.end_s, records.outages());
-    let impossible = Availability::possible(plan).outages(end_s);
+    let impossible = Availability::possible(plan).reseated(records.reseatings()).outages(end_s);
     let flaw = |block: &BlockRecord| {
         let waited_s = time_with_quorum(&excused, records.life(block));
         let holds_whole_life = |outage: &Range<f64>| {

@@ -6,7 +6,7 @@
 use super::{CONCURRENCY, Node, Observer, locked, watcher::PAGE_VERDICTS};
 use crate::{
     availability::Availability,
-    records::{Answer, Silence},
+    records::{Answer, Seated, Silence},
     scenario::VERDICT_LIMIT,
 };
 use futures::{StreamExt, stream};
@@ -25,7 +25,8 @@ impl Observer {
     /// Also returns the nodes that should have been up and could not be reached.
     pub(super) async fn examine(&self, end_s: f64) -> (Vec<Answer>, Vec<Silence>) {
         let (began, owed) = (Instant::now(), locked(&self.history).len() as u64);
-        let connected = Availability::promised(&self.plan, &[]).quorum_at(end_s);
+        let planned = Availability::promised(&self.plan, &[]);
+        let connected = planned.reseated(vec![(end_s, self.last_proved_seats())]).quorum_at(end_s);
         let end = Duration::from_secs_f64(end_s);
         let is_stopped = |node: &Node| {
             self.plan
@@ -63,6 +64,12 @@ impl Observer {
             }
         }
         (answers, silences)
+    }
+
+    fn last_proved_seats(&self) -> Seated {
+        let history = locked(&self.history);
+        let handovers = history.iter().flat_map(|proved| &proved.proof.handovers);
+        handovers.fold(Seated::at_first(&self.plan), |seated, it| seated.after(&it.into()))
     }
 
     async fn question(&self, node: &Node, owed: u64, whole: bool) -> Reply {

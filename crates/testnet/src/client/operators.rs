@@ -1,33 +1,36 @@
-//! Plays every operator: signs the steward's motions and approvals, and sends them to a node.
+//! Plays every operator: signs the steward's motions and approvals, and sends them to nodes.
 
-use super::{CONCURRENCY, Observer, locked, watcher::COLLECT_INTERVAL};
+use super::{Observer, locked, watcher::COLLECT_INTERVAL};
 use crate::{
     plan::PlannedBlock,
+    records::EraEnd,
     steward::{Outlook, Steward},
+    validator::members,
 };
 use anyhow::Result;
 use futures::{StreamExt, future::join_all, stream};
 use lattice_api::client::ClientError;
-use lattice_protocol::{Committee, Motion, Petition, Proposal, Secret, Succession};
+use lattice_protocol::{Arrival, Committee, Motion, Petition, Proposal, Succession};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// Whatever is left undone then is offered to another node.
 const ROUND_LIMIT: Duration = Duration::from_secs(10);
+/// Each waits a few heights for its receipt, and a height takes 128.
+const APPROVALS_UNDER_WAY: usize = 512;
 
 struct Operators {
     steward: Steward,
     succession: Succession,
-    /// How many of its handovers the steward has seen.
-    noted: usize,
 }
 
 impl Observer {
     pub(super) async fn govern(self: Arc<Self>) -> Result<()> {
-        let address = |validator| self.genesis.validators[usize::from(validator)].address.clone();
+        let members = members(&self.plan, &self.genesis, &self.out)?;
+        let address = |validator| members[usize::from(validator)].address.clone();
         let Some(steward) = Steward::new(&self.plan, address) else { return Ok(()) };
         let succession = Succession::new(Committee::new(self.genesis.clone())?.into());
-        let mut operators = Operators { steward, succession, noted: 0 };
+        let mut operators = Operators { steward, succession };
         loop {
             sleep(COLLECT_INTERVAL).await;
             if let Some(now) = self.clock.now() {
@@ -44,8 +47,11 @@ impl Operators {
         let (pending, roster) = (node.motions().await?, node.validators().await?);
         node.follow(&mut self.succession).await?;
         let handovers = self.succession.handovers();
-        handovers[self.noted..].iter().for_each(|handover| self.steward.note(&handover.changes));
-        self.noted = handovers.len();
+        let noted = locked(&observer.handovers).len();
+        for handover in &handovers[noted..] {
+            self.steward.note(&handover.changes);
+            locked(&observer.handovers).push((observer.stamp_s(), EraEnd::from(handover)));
+        }
         // Slashes from before a handover must not be held against those whom it seated.
         if handovers.last().is_some_and(|last| last.header.height > pending.height) {
             return Ok(());
@@ -65,15 +71,16 @@ impl Operators {
             node.petition(&signed.into()).await
         };
         join_all(steward.motions(now, &outlook).into_iter().map(propose)).await;
-        let arrive = async |(arrival, secret): (_, Secret)| {
-            node.petition(&Petition::Arrival(secret.sign(network, arrival))).await
+        let arrive = async |arrival: Arrival| {
+            let signed = steward.successor(arrival.validator)?.sign(network, arrival);
+            node.petition(&Petition::Arrival(signed)).await.ok()
         };
         join_all(steward.arrivals(&pending.motions).into_iter().map(arrive)).await;
         let approvals = stream::iter(steward.approvals(&pending.motions));
         approvals
-            .for_each_concurrent(4 * CONCURRENCY, |approval| async move {
+            .for_each_concurrent(APPROVALS_UNDER_WAY, |approval| async move {
                 let signed = steward.secret(approval.validator).sign(network, approval);
-                _ = node.petition(&Petition::Approval(signed)).await;
+                _ = observer.some_node().api.petition(&Petition::Approval(signed)).await;
             })
             .await;
         Ok(())

@@ -19,7 +19,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Observer {
     pub async fn wait_until_ready(self: Arc<Self>, is_spread: bool) -> Result<()> {
-        let (total, quorum) = (self.nodes.len(), self.plan.rules().quorum());
+        let (total, quorum) = (self.genesis.validators.len(), self.genesis.rules.quorum());
         let mut waiting: Vec<_> = (0..total).collect();
         let (mut progressed, mut reported) = (Instant::now(), Instant::now());
         while !waiting.is_empty() {

@@ -21,6 +21,8 @@ use std::{
 pub const SCENARIO: &str = "scenario.json";
 pub const CLUSTER: &str = "cluster.json";
 pub const GENESIS: &str = "genesis.json";
+/// The machines that the genesis gives no seat, if there are any.
+pub const NEWCOMERS: &str = "newcomers.json";
 pub const BLOCKS: &str = "blocks.jsonl";
 pub const CLAIMS: &str = "claims.jsonl";
 pub const VERDICTS: &str = "verdicts.jsonl";
@@ -40,10 +42,11 @@ pub const EXECUTIONS: &str = "executions.jsonl";
 /// The entries of the heights that they have noted, and what they sent and received each second.
 pub const HEIGHTS: &str = "heights.jsonl";
 pub const TRAFFIC: &str = "traffic.jsonl";
-const ALL: [&str; 17] = [
+const ALL: [&str; 18] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
+    NEWCOMERS,
     BLOCKS,
     CLAIMS,
     VERDICTS,

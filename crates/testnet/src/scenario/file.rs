@@ -128,6 +128,9 @@ enum KindName {
     AddShards,
     RetireShards,
     ChangeStake,
+    AddSeats,
+    VacateSeats,
+    RestartAtHandovers,
 }
 
 impl Scenario {
@@ -205,6 +208,10 @@ impl File {
         for table in self.event {
             scenario.events.push(table.into_inner().into_event(&scenario)?);
         }
+        scenario.check_resizings().map_err(|(event, cause)| {
+            let index = scenario.events.iter().position(|it| std::ptr::eq(it, event));
+            (index.map_or(0..0, |index| spans[index].clone()), cause)
+        })?;
         for (event, span) in scenario.events.iter().zip(spans) {
             let shards = scenario.shards_at(event.at);
             match event.kind {
@@ -246,6 +253,9 @@ fn check_groups(
         taken += u32::from(group.get_ref().count);
         if name == EVERYONE {
             return Err((group.span(), format!("the group {EVERYONE:?} is built in")));
+        }
+        if group.get_ref().stake.is_some_and(|stake| !(1..=MAX_AMOUNT).contains(&stake)) {
+            return Err((group.span(), "`stake` must be from 1 to 10^15".into()));
         }
         if taken > validators.into() {
             let cause = format!("groups are disjoint, and need {taken} of {validators} validators");
@@ -426,6 +436,9 @@ impl EventTable {
             KindName::Pause => Kind::Pause,
             KindName::ReplaceSlashed => Kind::ReplaceSlashed,
             KindName::RotateKeys => Kind::RotateKeys,
+            KindName::AddSeats => Kind::AddSeats,
+            KindName::VacateSeats => Kind::VacateSeats,
+            KindName::RestartAtHandovers => Kind::RestartAtHandovers,
             KindName::AddShards => Kind::AddShards {
                 shards: optional(&mut self.shards).ok_or(needs("`shards`"))?.get(),
             },

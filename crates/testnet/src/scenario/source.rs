@@ -44,6 +44,8 @@ impl ScenarioArgs {
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         if let Some(validators) = self.validators {
             scenario.resize(validators).with_context(|| format!("--validators {validators}"))?;
+            let flaw = |(_, cause)| anyhow!("--validators {validators}: {cause}");
+            scenario.check_resizings().map_err(flaw)?;
         }
         if let Some(duration) = self.duration {
             scenario.end_at(duration);

@@ -1,8 +1,10 @@
 //! Logs the steward's motions and approvals, and notes the handovers that follow.
 
-use super::validator::unsigned;
+use super::{faults::Condition, validator::unsigned};
 use crate::{
+    plan::Plan,
     records::EraEnd,
+    scenario::{Disk, Kind},
     steward::{Outlook, Steward},
 };
 use lattice_api::wire::MotionEntry;
@@ -12,16 +14,33 @@ use std::time::Duration;
 
 /// As many as a node's batch holds.
 const APPROVALS_PER_HEIGHT: usize = 128;
+/// From a kill until the node votes again, if it is started at once.
+const RESTART: Duration = Duration::from_secs(2);
 
 pub(super) struct Council {
     steward: Steward,
     height: u64,
     pub eras: Vec<EraEnd>,
+    /// The scenario's time of each.
+    pub handovers: Vec<Duration>,
 }
 
 impl Council {
     pub fn new(steward: Steward) -> Self {
-        Self { steward, height: 0, eras: Vec::new() }
+        Self { steward, height: 0, eras: Vec::new(), handovers: Vec::new() }
+    }
+
+    /// Stops those who hold no seat, and those who are killed at each handover.
+    pub fn stop_some(&self, plan: &Plan, ledger: &Ledger, now: Duration, all: &mut [Condition]) {
+        for (_, each) in (0..).zip(&mut *all).filter(|&(id, _)| !ledger.seats().contains(id)) {
+            (each.has_no_seat, each.crashed) = (true, Some(Disk::Empty));
+        }
+        let Some(&latest) = self.handovers.last().filter(|&&at| now < at + RESTART) else { return };
+        let events = plan.scenario.events.iter();
+        let killing = events.filter(|it| it.kind == Kind::RestartAtHandovers && it.covers(latest));
+        for &member in killing.flat_map(|event| plan.members(event)) {
+            all[usize::from(member)].crashed.get_or_insert(Disk::Kept);
+        }
     }
 
     /// Ends the height that has just been applied.
@@ -41,7 +60,7 @@ impl Council {
         let approvals = approvals.map(|approval| Petition::Approval(unsigned(approval)));
         let proposals = self.steward.motions(now, &outlook).into_iter().map(propose);
         let arrivals = self.steward.arrivals(&motions).into_iter();
-        let arrivals = arrivals.map(|(arrival, _)| Petition::Arrival(unsigned(arrival)));
+        let arrivals = arrivals.map(|arrival| Petition::Arrival(unsigned(arrival)));
         // A simulated newcomer has no history to fetch.
         let custodies =
             ledger.novices().map(|it| Petition::Custody(unsigned(Custody { validator: it })));
@@ -50,6 +69,7 @@ impl Council {
         ledger.govern(self.height, &petitions);
         if let Some(changes) = ledger.handover() {
             self.steward.note(changes);
+            self.handovers.push(now);
             self.eras.push(EraEnd::new(self.height, ledger.now_us(), changes));
         }
     }

@@ -1,5 +1,6 @@
 //! What the scenario's faults mean for each validator at one moment.
 
+use super::log::Log;
 use crate::{
     plan::Plan,
     scenario::{Disk, Kind},
@@ -10,6 +11,8 @@ use std::time::Duration;
 pub(super) struct Condition {
     /// Crashed, with this disk to come back to.
     pub crashed: Option<Disk>,
+    /// It then counts as crashed too.
+    pub has_no_seat: bool,
     pub paused: bool,
     /// Hears nothing from the side that extends the log, or is not heard by it.
     pub cut_off: bool,
@@ -31,7 +34,7 @@ impl Condition {
 
 /// Indexed by validator. Of the islands that partitions leave, the largest extends the log if it
 /// can.
-pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
+pub(super) fn conditions(plan: &Plan, log: &Log, now: Duration) -> Vec<Condition> {
     let mut conditions = vec![Condition::default(); plan.rules().validators.into()];
     plan.spared_by_censors.iter().for_each(|&id| conditions[usize::from(id)].is_spared = true);
     let active = || plan.scenario.events.iter().filter(|event| event.covers(now));
@@ -47,6 +50,9 @@ pub(super) fn conditions(plan: &Plan, now: Duration) -> Vec<Condition> {
                 _ => {}
             }
         }
+    }
+    if let Some(council) = &log.council {
+        council.stop_some(plan, &log.ledger, now, &mut conditions);
     }
     let partitions: Vec<_> =
         active().filter(|e| matches!(e.kind, Kind::Partition { .. })).collect();
