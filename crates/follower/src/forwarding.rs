@@ -18,7 +18,10 @@ use lattice_api::{
 use rand::seq::SliceRandom;
 use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 /// Lists the ids of the followers that a request has passed.
 const VIA: &str = "lattice-via";
@@ -53,7 +56,7 @@ impl<S: Sync> FromRequestParts<S> for Via {
     }
 }
 
-/// The answers of the nearest current upstream, and of one other by lot.
+/// The answers of the nearest current upstream, and of one other by lot. The silent come last.
 pub async fn ask<T: DeserializeOwned>(
     follower: &Follower,
     via: &Via,
@@ -64,6 +67,7 @@ pub async fn ask<T: DeserializeOwned>(
     let current = follower.upstreams.iter().filter_map(|it| Some((it.distance()?, it)));
     let mut current = Vec::from_iter(current.filter(is_in_reach));
     current.shuffle(&mut rand::rng());
+    current.sort_by_cached_key(|(_, upstream)| upstream.was_silent.load(Relaxed));
     let nearest = (0..current.len()).min_by_key(|&index| current[index].0);
     let nearest = nearest.filter(|_| !via.followers.iter().any(|it| it.starts_with(&id)));
     let nearest = nearest.ok_or_else(|| {
@@ -71,7 +75,7 @@ pub async fn ask<T: DeserializeOwned>(
             "no upstream of this follower leads to a validator within {MOST_HOPS} followers"
         ))
     })?;
-    current.swap(0, nearest);
+    current[..=nearest].rotate_right(1);
     let may_branch =
         via.followers.iter().filter(|it| it.ends_with(BRANCHED)).count() < MOST_BRANCHINGS;
     let second = current.drain(1..).find(|(hops, _)| may_branch || *hops == 0);
@@ -81,7 +85,11 @@ pub async fn ask<T: DeserializeOwned>(
     let ids = [&via.followers[..], &[id]].concat().join(" ");
     let requests =
         Vec::from_iter(current.iter().map(|(_, upstream)| request(upstream).header(VIA, &ids)));
-    Ok(join_all(requests.into_iter().map(json)).await)
+    let answers = join_all(requests.into_iter().map(json)).await;
+    for ((_, upstream), answer) in current.iter().zip(&answers) {
+        upstream.was_silent.store(matches!(answer, Err(Failure::Silent(_))), Relaxed);
+    }
+    Ok(answers)
 }
 
 fn take_place(follower: &Follower, client: Peer) -> Result<Arc<Lease>, ErrorBody> {

@@ -1,10 +1,8 @@
 //! The parts of a header's snapshot that clients can open. Each is fetched when a client first asks
 //! for it, and checked against the follower's own header.
 
-use crate::{
-    follower::Follower,
-    upstream::{Failure, json},
-};
+use crate::{follower::Follower, upstream::json};
+use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_api::{
     Source,
     wire::{ErrorBody, ErrorCode},
@@ -93,11 +91,12 @@ impl<T: Opening> Latest<T> {
     /// Only from upstreams that are nearer to a validator, so that no request goes in a circle.
     async fn fetch(follower: &Follower) -> Option<T> {
         let own = follower.hops();
-        for upstream in
-            follower.upstreams.iter().filter(|it| it.distance().is_some_and(|hops| hops < own))
-        {
-            let request = upstream.get(T::PATH).query(&[("known_handovers", u32::MAX)]);
-            let (answer, held): (Result<T, Failure>, _) = (json(request).await, follower.held());
+        let nearer =
+            follower.upstreams.iter().filter(|it| it.distance().is_some_and(|hops| hops < own));
+        let requests = nearer.map(|it| it.get(T::PATH).query(&[("known_handovers", u32::MAX)]));
+        let mut answers = FuturesUnordered::from_iter(requests.map(json::<T>));
+        while let Some(answer) = answers.next().await {
+            let held = follower.held();
             let mut signers = Succession::new(held.succession.current().clone());
             let claim = answer.ok().zip(held.shown.clone()).map(|(it, shown)| it.under(shown));
             if let Some(proved) = claim.filter(|claim| claim.holds(&mut signers)) {

@@ -23,6 +23,7 @@ use std::{
 use tokio::sync::watch;
 
 pub const SEED: u64 = 5;
+pub const STAKES: [u64; 4] = [1, 2, 3, 4];
 
 pub struct Mock {
     pub archive: Archive,
@@ -33,13 +34,20 @@ pub struct Mock {
 struct State {
     succession: Arc<StoredSuccession>,
     finality: Option<Finality>,
-    quorum: Arc<Vec<Secret>>,
+    /// By seat.
+    keys: Arc<Vec<Secret>>,
 }
 
 pub fn genesis(validators: u16, shards: u16) -> Arc<Committee> {
     let rules = Rules { validators, shards, backers: 1, checkers: 1, ..Rules::default() };
     let genesis = Genesis::for_test(SEED, rules, |seat| format!("127.0.0.1:{}", 7600 + seat));
     Committee::new(genesis).unwrap().into()
+}
+
+/// That of every height which ends no era. It holds [`STAKES`].
+fn usual_snapshot() -> Digest {
+    let (stakes, (height, changes, state)) = (Checkpoint::digest_of_stakes(STAKES), <_>::default());
+    Checkpoint { height, stakes, changes, state }.digest()
 }
 
 impl State {
@@ -68,7 +76,8 @@ impl State {
             last.view,
             &header.digest(),
         );
-        let votes = Vec::from_iter((0..).zip(self.quorum.iter().map(|secret| secret.vote(&vote))));
+        let quorum = committee.seats().ids().take(committee.seats().quorum());
+        let votes = Vec::from_iter(quorum.map(|it| (it, self.keys[usize::from(it)].vote(&vote))));
         let certificate = Certificate::aggregate(&votes).unwrap();
         self.finality.insert(Finality { header, parent_view: last.view, certificate }).clone()
     }
@@ -78,9 +87,8 @@ impl Mock {
     pub fn new(genesis: &Arc<Committee>, disk: Arc<dyn Disk>) -> Arc<Self> {
         let archive = lattice_store::open(disk.clone(), genesis.id(), 0).unwrap().archive;
         let succession = StoredSuccession::open(genesis.clone(), disk).unwrap().into();
-        let quorum =
-            (0..genesis.rules().quorum()).map(|seat| Secret::test_validator(SEED, seat as u16));
-        let state = State { succession, finality: None, quorum: Arc::new(quorum.collect()) };
+        let keys = genesis.seats().ids().map(|seat| Secret::test_validator(SEED, seat));
+        let state = State { succession, finality: None, keys: Arc::new(keys.collect()) };
         Arc::new(Self { archive, state: watch::Sender::new(state) })
     }
 
@@ -93,7 +101,7 @@ impl Mock {
     pub fn grow_at(&self, verdicts: &[Verdict]) -> Instant {
         self.archive.append(verdicts).unwrap();
         let mut state = self.state.borrow().clone();
-        state.certify(&self.archive, Digest::default());
+        state.certify(&self.archive, usual_snapshot());
         let shown = Instant::now();
         self.state.send_replace(state);
         shown
@@ -101,9 +109,14 @@ impl Mock {
 
     /// Ends the era by giving seat 0 a newcomer's keys.
     pub fn rotate(&self, newcomer: u16) {
-        let (mut state, secret) =
-            (self.state.borrow().clone(), Secret::test_newcomer(SEED, newcomer));
+        let secret = Secret::test_newcomer(SEED, newcomer);
         let changes = vec![Change::Keys { validator: 0, identity: secret.identity() }];
+        self.end_era(changes, |keys| keys[0] = secret);
+    }
+
+    /// `rekey` gives the seats the keys that they have afterwards.
+    pub fn end_era(&self, changes: Vec<Change>, rekey: impl FnOnce(&mut Vec<Secret>)) {
+        let mut state = self.state.borrow().clone();
         let (height, zeros) = (state.header().height + 1, Digest::default());
         let checkpoint = Checkpoint {
             height,
@@ -123,7 +136,7 @@ impl Mock {
             changes,
         };
         Arc::make_mut(&mut state.succession).push_checked(handover).unwrap();
-        Arc::make_mut(&mut state.quorum)[0] = secret;
+        rekey(Arc::make_mut(&mut state.keys));
         state.certify(&self.archive, zeros);
         self.state.send_replace(state);
     }
@@ -164,7 +177,17 @@ impl Source for Mock {
     }
 
     fn stakes(&self) -> BoxFuture<'_, Result<Option<StakeProof>, ErrorBody>> {
-        async { Ok(None) }.boxed()
+        let (stakes, (height, changes, state, handovers)) = (STAKES.to_vec(), <_>::default());
+        let finality = self.state.borrow().finality.clone();
+        let proof = finality.map(|finality| StakeProof {
+            height,
+            stakes,
+            changes,
+            state,
+            finality,
+            handovers,
+        });
+        async { Ok(proof) }.boxed()
     }
 
     fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {

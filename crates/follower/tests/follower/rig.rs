@@ -74,6 +74,7 @@ pub async fn listen() -> (TcpListener, String) {
 pub struct Conduct {
     pub lie: Option<fn(&mut Stretch)>,
     pub hangs: bool,
+    pub serves_only_history: bool,
     pub refuses: bool,
     pub blocks: Vec<Block>,
     pub testimonies: Vec<Testimony>,
@@ -117,10 +118,11 @@ impl Validator {
         };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {
-            let Conduct { lie, hangs, .. } = *for_all.lock();
-            let lie = lie.filter(|_| request.uri().path() == "/v1/history");
+            let Conduct { lie, hangs, serves_only_history, .. } = *for_all.lock();
+            let is_history = request.uri().path() == "/v1/history";
+            let lie = lie.filter(|_| is_history);
             async move {
-                if hangs {
+                if hangs || (serves_only_history && !is_history) {
                     return std::future::pending().await;
                 }
                 let response = next.run(request).await;

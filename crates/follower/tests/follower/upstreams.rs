@@ -1,14 +1,19 @@
 //! Upstreams that lie, lag, hang and recover.
 
-use crate::rig::{Running, Validator, genesis, until, verdict, verdicts};
+use crate::{
+    mock::{SEED, STAKES},
+    rig::{Running, Validator, genesis, until, verdict, verdicts},
+};
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lattice_api::{
     Source,
     client::FIRST_EVENT_ID,
     following::{Stretch, UpstreamState::*},
-    wire::{ErrorCode, Event},
+    wire::{ErrorCode, Event, Status},
 };
-use lattice_protocol::{Decision, Extension, Verdict};
+use lattice_protocol::{
+    Change, Decision, Extension, SNAPSHOT_HEIGHTS, Secret, StakeProof, Verdict,
+};
 
 fn page(stretch: &mut Stretch) -> &mut Vec<Verdict> {
     &mut stretch.page.as_mut().unwrap().verdicts
@@ -131,4 +136,49 @@ async fn a_validator_that_is_behind_is_shown_the_newest_proof() {
     assert_eq!((shown.handovers.len(), shown.finality.as_ref()), (1, ahead.latest().finality()));
     assert_eq!((follower.state(1), follower.status().fork), (Lagging, None));
     assert!(ahead.conduct.lock().testimonies.is_empty());
+}
+
+#[tokio::test]
+async fn an_upstream_that_serves_only_the_history_holds_nothing_up_for_long() {
+    let mute = Validator::with(&genesis(), &[]).await;
+    mute.conduct.lock().serves_only_history = true;
+    (0..SNAPSHOT_HEIGHTS).for_each(|_| mute.grow(&[]));
+    let others = [Validator::of(&mute).await, Validator::of(&mute).await];
+    let follower = Running::behind(&[&mute.url, &others[0].url, &others[1].url]).await;
+    mute.run_until(|| follower.is_ready_with(0)).await;
+    let asking = async {
+        assert_eq!(follower.client.read::<StakeProof>("/v1/stakes").await.unwrap().stakes, STAKES);
+        let mut slow = 0;
+        for _ in 0..12 {
+            let asked = std::time::Instant::now();
+            follower.client.read::<Status>("/v1/status?current=true").await.unwrap();
+            slow += usize::from(asked.elapsed().as_secs() >= 5);
+        }
+        assert!(slow <= 1, "{slow} requests waited for it");
+    };
+    tokio::select! {
+        () = asking => {}
+        () = mute.run_until(|| false) => {}
+    }
+}
+
+#[tokio::test]
+async fn it_follows_a_network_that_grows_and_shrinks() {
+    let validator = Validator::with(&genesis(), &verdicts(0..4)).await;
+    let early = Running::behind(&[&validator.url]).await;
+    let secret = |seat| Secret::test_validator(SEED, seat);
+    let add = |seat| Change::AddSeat {
+        validator: seat,
+        identity: secret(seat).identity(),
+        address: "new:1".into(),
+    };
+    validator.end_era(vec![add(4), add(5)], |keys| keys.extend([4, 5].map(secret)));
+    validator.grow(&verdicts(4..8));
+    validator.run_until(|| early.is_ready_with(8)).await;
+    validator.end_era([0, 1].map(|validator| Change::VacateSeat { validator }).into(), |_| {});
+    validator.grow(&verdicts(8..12));
+    let late = Running::behind(&[early.client.url()]).await;
+    validator.run_until(|| late.is_ready_with(12)).await;
+    assert_eq!((late.status().era, late.status().rules.validators), (2, 4));
+    assert_eq!(late.served(&genesis()).await, verdicts(0..12));
 }
