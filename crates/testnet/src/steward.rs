@@ -9,8 +9,8 @@ use crate::{
 };
 use lattice_api::wire::{MotionEntry, Stage};
 use lattice_protocol::{
-    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Seats, Secret, StakeChange,
-    ValidatorId,
+    Approval, Arrival, Change, Digest, MAX_MOTION_CHANGES, Proposal, Rules, Seats, Secret,
+    StakeChange, ValidatorId,
 };
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -190,11 +190,13 @@ impl Steward {
     ) -> Vec<Change> {
         // These follow the shards and the seats.
         let Rules { validators, shards, backers, checkers, .. } = *outlook.coming_rules;
-        let rules = Rules { validators, shards, backers, checkers, ..self.plan.scenario.rules_at(now) };
+        let rules =
+            Rules { validators, shards, backers, checkers, ..self.plan.scenario.rules_at(now) };
         let rules = (rules != *outlook.coming_rules).then_some(Change::Rules(rules));
         let leaves = |&&id: &&ValidatorId| {
             let mut events = self.plan.events_of(id);
-            self.seated.contains(id) && !busy.contains(&id)
+            self.seated.contains(id)
+                && !busy.contains(&id)
                 && events.any(|event| event.kind == Kind::ReplaceSlashed && event.covers(now))
         };
         let reseat = |&validator: &ValidatorId| Change::Seat {

@@ -89,7 +89,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let genesis: Genesis = files::read_json(&args.run.join(files::GENESIS))?;
     ensure!(genesis.testnet, "a test validator runs only in a test network");
     lattice_process::run(args.listen, async || {
-        let everyone = Genesis { validators: members(&plan, &genesis, &args.run)?, ..genesis.clone() };
+        let everyone =
+            Genesis { validators: members(&plan, &genesis, &args.run)?, ..genesis.clone() };
         let socket = UdpSocket::bind(args.listen, &everyone)?;
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
@@ -120,7 +121,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let socket = FaultySocket::new(socket, &everyone.validators, plan, me, clock);
         let (mut socket, disk) = (socket.metered(traffic), Arc::new(FolderDisk::open(&args.data)?));
         if !is_founder {
-            find_seat(&committee, &keys.in_use(), disk.clone(), signing.clone(), &mut socket).await?;
+            find_seat(&committee, &keys.in_use(), disk.clone(), signing.clone(), &mut socket)
+                .await?;
         }
         let setup = Setup {
             secret: keys.in_use(),

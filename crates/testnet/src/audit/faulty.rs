@@ -7,7 +7,11 @@ use crate::{
     scenario::{Event, Kind},
 };
 use lattice_protocol::ValidatorId;
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 /// Of executions gone wrong.
 const BROKEN_SHARE: f64 = 0.5;

@@ -14,7 +14,8 @@ fn flaw(seatings: &[Seated], header: &Header, certificate: &Certificate) -> Opti
         return Some(format!("height {height} is signed by {stranger}, who has no seat"));
     }
     let (signers, seats) = (certificate.signers.count(), seated.0.len());
-    (signers < seated.quorum()).then(|| format!("height {height} is signed by {signers} of {seats}"))
+    (signers < seated.quorum())
+        .then(|| format!("height {height} is signed by {signers} of {seats}"))
 }
 
 /// P2: two-thirds of its own era's seats have signed each header that was served.
@@ -38,7 +39,8 @@ pub fn leaps(records: &Records) -> Vec<String> {
         let staying = sets[0].0.iter().filter(|&&seat| !era.unseats(seat)).count();
         if sets.iter().any(|seated| staying < seated.quorum()) {
             let (old, new, height) = (sets[0].0.len(), sets[1].0.len(), era.height);
-            breaches.push(format!("{staying} stay as {old} seats become {new} after height {height}"));
+            breaches
+                .push(format!("{staying} stay as {old} seats become {new} after height {height}"));
         }
     }
     breaches
@@ -51,7 +53,8 @@ pub fn reports_without_a_say(records: &Records) -> Vec<String> {
         let seated = records.seated_at(verdict.logged_us);
         let strangers = verdict.reports.iter().filter(|it| !seated.0.contains(&it.validator));
         breaches.extend(strangers.map(|report| {
-            let what = format!("{} is counted, and had no seat when it was logged", report.validator);
+            let what =
+                format!("{} is counted, and had no seat when it was logged", report.validator);
             about(verdict.shard, verdict.slot, what)
         }));
     }

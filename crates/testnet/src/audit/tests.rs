@@ -2,6 +2,7 @@
 
 mod answers;
 mod changes;
+mod seats;
 
 use super::{Promise::*, *};
 use crate::{

@@ -72,7 +72,8 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
             && !plan.events_on(id, block).any(silences)
     };
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
-    let most = if plan.finds_backers(block) { Backers::most(ledger.rules_of(open)) } else { usize::MAX };
+    let most =
+        if plan.finds_backers(block) { Backers::most(ledger.rules_of(open)) } else { usize::MAX };
     let willing = Vec::from_iter(order.validators.iter().copied().filter(is_willing).take(most));
     let hinders = |event: &Event| matches!(event.kind, Kind::Lag { .. } | Kind::Partition { .. });
     let is_prompt = |id| will_vouch(id) && !plan.events_on(id, block).any(hinders);

@@ -81,6 +81,10 @@ impl Records {
 
     /// How many new operators the seat had had by this log time.
     pub fn operator_at(&self, validator: ValidatorId, time_us: u64) -> usize {
-        self.eras_before(time_us).iter().flat_map(EraEnd::newcomers).filter(|&it| it == validator).count()
+        self.eras_before(time_us)
+            .iter()
+            .flat_map(EraEnd::newcomers)
+            .filter(|&it| it == validator)
+            .count()
     }
 }

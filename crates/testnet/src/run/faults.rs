@@ -83,7 +83,8 @@ pub(super) async fn inject_during<T>(
         }
         let mut killed = fleet.validators();
         killed.retain(|&validator| {
-            let mut own = restarts().filter(|event| site.plan.is_member(event, validator)).peekable();
+            let mut own =
+                restarts().filter(|event| site.plan.is_member(event, validator)).peekable();
             own.peek().is_some()
                 && watch.has_stored_another(site, validator)
                 && own.any(|event| now.is_some_and(|now| event.covers(now)))

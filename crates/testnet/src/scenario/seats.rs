@@ -46,7 +46,9 @@ impl Scenario {
                     return refuse("a group gets its seats once, and before it leaves them");
                 }
                 Kind::AddSeats if group.stake.is_some() => {
-                    return refuse("`stake` is for the genesis; give newcomers a change-stake event");
+                    return refuse(
+                        "`stake` is for the genesis; give newcomers a change-stake event",
+                    );
                 }
                 Kind::VacateSeats if !gone.insert(&event.group) => {
                     return refuse("this group has left its seats already");
@@ -56,14 +58,19 @@ impl Scenario {
         }
         if let Some(&event) = events.iter().find(|event| event.kind == Kind::AddSeats) {
             let seats = first.validators;
-            let flaw = |cause| (event, format!("the genesis has {seats} seats without the newcomers: {cause}"));
+            let flaw = |cause| {
+                (event, format!("the genesis has {seats} seats without the newcomers: {cause}"))
+            };
             check_scenario_rules(&first).map_err(flaw)?;
         }
         let mut seats = first.validators;
         for (event, count) in events.into_iter().zip(counts) {
             seats = if event.kind == Kind::AddSeats { seats + count } else { seats - count };
             if seats < FEWEST_SEATS {
-                return Err((event, format!("that leaves {seats} seats, and {FEWEST_SEATS} are needed")));
+                return Err((
+                    event,
+                    format!("that leaves {seats} seats, and {FEWEST_SEATS} are needed"),
+                ));
             }
         }
         Ok(())

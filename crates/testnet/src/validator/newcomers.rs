@@ -9,7 +9,11 @@ fn newcomers(plan: &Plan) -> Range<ValidatorId> {
     plan.scenario.first_rules().validators..plan.rules().validators
 }
 
-pub fn write_newcomers(plan: &Plan, address: impl Fn(ValidatorId) -> String, out: &Path) -> Result<()> {
+pub fn write_newcomers(
+    plan: &Plan,
+    address: impl Fn(ValidatorId) -> String,
+    out: &Path,
+) -> Result<()> {
     if newcomers(plan).is_empty() {
         return Ok(());
     }
