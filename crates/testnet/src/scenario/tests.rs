@@ -38,7 +38,19 @@ fn the_recorded_form_reads_back() {
 #[test]
 fn errors_name_the_line_and_the_cause() {
     let event = |keys: &str| format!("[[event]]\nat = \"1s\"\n{keys}");
+    let resized = |group: &str, kinds: &[&str]| {
+        let events =
+            kinds.iter().map(|kind| event(&format!("kind = '{kind}-seats'\ngroup = 'a'\n")));
+        format!("groups.a = {{ {group} }}\n{}", String::from_iter(events))
+    };
     let cases = [
+        (resized("count = 890", &["add"]), 4, "the genesis has 10 seats"),
+        (resized("count = 897", &["vacate"]), 4, "that leaves 3 seats"),
+        (resized("count = 9", &["vacate", "add"]), 8, "gets its seats once"),
+        (resized("count = 9", &["vacate", "vacate"]), 8, "has left its seats already"),
+        (resized("count = 9, stake = 5", &["add"]), 4, "`stake` is for the genesis"),
+        (resized("count = 9, stake = 0", &[]), 1, "from 1 to 10^15"),
+        (event("kind = 'add-seats'\ngroup = 'all'"), 3, "not a site or everyone"),
         (event("kind = \"change-rules\"\nrules = { depth = \"1s\" }"), 3, "depth is 1s"),
         (event("kind = \"change-rules\"\nrules = { overrun = \"4s\" }"), 4, "cannot change those"),
         (event("kind = \"rotate-keys\"\nuntil = \"2s\""), 4, "happens once"),
