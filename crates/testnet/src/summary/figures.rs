@@ -84,7 +84,7 @@ pub struct Headroom {
 pub fn closest_honest_report(records: &Records) -> Option<Headroom> {
     let (plan, mut headrooms) = (&records.plan, Vec::new());
     for (block, verdict) in records.planned_verdicts() {
-        let rules = records.rules_at(verdict.logged_us);
+        let rules = &records.rules_at(verdict.logged_us);
         let Some(bounds) = lattice_rules::judge(rules, &verdict.reports).bounds else {
             continue;
         };

@@ -74,7 +74,7 @@ impl Collection {
     /// When the votes that are under way make a certificate, if they do.
     pub fn quorum_us(&self, wires: &Wires) -> Option<u64> {
         let mut heard_us = Vec::from_iter(self.heard_us.iter().flatten().copied());
-        Some(nth_soonest(&mut heard_us, wires.plan.rules().quorum())? + CERTIFICATE_US)
+        Some(nth_soonest(&mut heard_us, (2 * wires.seated().len()).div_ceil(3))? + CERTIFICATE_US)
     }
 
     fn has_heard(&self, voter: ValidatorId, now_us: u64) -> bool {
@@ -87,9 +87,10 @@ impl Collection {
 
     /// Those who have voted send their votes again. Returns the others, and when each is prodded.
     fn prod(&mut self, wires: &mut Wires, copies: usize, now_us: u64) -> Vec<(ValidatorId, u64)> {
-        let silent = Vec::from_iter(wires.everyone().filter(|&it| !self.has_heard(it, now_us)));
+        let mut silent = wires.seated();
+        silent.retain(|&it| !self.has_heard(it, now_us));
         // While most are silent they are more likely busy, and each gets one prod.
-        let is_few = 3 * silent.len() <= 2 * wires.everyone().len();
+        let is_few = 3 * silent.len() <= 2 * wires.seated().len();
         let mut unready = Vec::new();
         for voter in silent.repeat(if is_few { copies } else { 1 }) {
             let prodded_us = wires.send(self.collector, voter, REQUEST_BYTES, now_us);

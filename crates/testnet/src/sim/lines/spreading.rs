@@ -35,7 +35,7 @@ impl Spread {
 
     /// `helpers` were up a moment ago, as far as the leader knows.
     pub fn send_to_all(&mut self, wires: &mut Wires, helpers: &[ValidatorId], now_us: u64) {
-        let others = wires.everyone().filter(|&it| it != self.leader).collect();
+        let others = wires.seated().into_iter().filter(|&it| it != self.leader).collect();
         self.send(wires, self.shape.sent, others, helpers, now_us);
     }
 

@@ -70,6 +70,14 @@ impl Wires {
         0..self.plan.rules().validators
     }
 
+    fn has_seat(&self, validator: ValidatorId) -> bool {
+        !self.conditions[usize::from(validator)].has_no_seat
+    }
+
+    pub fn seated(&self) -> Vec<ValidatorId> {
+        self.everyone().filter(|&it| self.has_seat(it)).collect()
+    }
+
     /// Of a datagram that has left the uplink.
     pub fn delay_us(&self, from: ValidatorId, to: ValidatorId) -> u64 {
         micros(self.plan.lines.delay(from, to) + self.conditions[usize::from(from)].delay)
