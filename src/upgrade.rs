@@ -19,6 +19,7 @@ use previous::Previous;
 use readiness::{Step, names_this_release};
 use serde::Deserialize;
 use std::{
+    cell::Cell,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -32,12 +33,10 @@ const LOOKS_APART: Duration = Duration::from_millis(250);
 const STEPS_APART: Duration = Duration::from_secs(3);
 /// For the handover to reach the other nodes of the previous release.
 const LINGER: Duration = Duration::from_secs(1);
-/// A node that stands still for this long, among peers that it cannot read, may have missed the switch.
-const STRANDED_AFTER: Duration = Duration::from_secs(10);
+/// A node that shows no new height for this long may have missed the switch.
+const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// As long as a witness has in a cold start (`docs/recovery.md`). The files may be a snapshot's.
-const FIRST_ASKED_FOR: Duration = Duration::from_secs(33);
-/// The previous release is stopped meanwhile, since the question needs its socket.
-const ASKED_AGAIN_FOR: Duration = Duration::from_secs(3);
+const ASKED_FOR: Duration = Duration::from_secs(33);
 
 #[derive(clap::Args)]
 #[group(id = "upgrade")]
@@ -56,7 +55,6 @@ struct Glance {
     ready: bool,
     era: u64,
     height: u64,
-    mismatch: Option<String>,
 }
 
 pub struct Upgrade<'a> {
@@ -100,27 +98,17 @@ impl<'a> Upgrade<'a> {
     /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
     /// Gives the last height that it showed, if it was running and ready then.
     pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
-        // Anyone can forge a mismatch, and must not be able to keep a halted network restarting.
-        let (mut patience, mut asked_for) = (STRANDED_AFTER, FIRST_ASKED_FOR);
         roll_call::await_free_port(self.listen).await;
-        let shown = loop {
-            let (committee, is_in_folder) =
-                read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
-            let is_kept =
-                || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
-            // Peers are asked before the child starts. If the files have gone back to a snapshot, it
-            // could not read a witness that has switched. That matters only if it may complete a quorum.
-            if is_in_folder
-                || is_kept()
-                || (!self.is_spare(&committee).await? && self.ask_peers(asked_for).await?)
-            {
-                break None;
-            }
-            if let Some(shown) = self.run_previous(committee, patience).await? {
-                break Some(shown);
-            }
-            (patience, asked_for) = (patience * 4, ASKED_AGAIN_FOR);
-        };
+        let (committee, is_in_folder) =
+            read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
+        let is_kept =
+            || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
+        // Peers are asked before the child starts. If the files have gone back to a snapshot, it
+        // could not read a witness that has switched. That matters only if it may complete a quorum.
+        let has_switched = is_in_folder
+            || is_kept()
+            || (!self.is_spare(&committee).await? && self.ask_peers(self.listen).await?);
+        let shown = if has_switched { None } else { self.run_previous(committee).await? };
         tracing::info!(
             "the network has switched to this release, so --previous is no longer needed"
         );
@@ -136,23 +124,20 @@ impl<'a> Upgrade<'a> {
         found.with_context(|| format!("cannot listen on UDP {}", self.listen))
     }
 
-    /// Returns the node's height at the switch, or `None` if the node has been stranded for `patience`.
-    async fn run_previous(
-        &self,
-        committee: Arc<Committee>,
-        patience: Duration,
-    ) -> anyhow::Result<Option<u64>> {
+    /// Returns the node's height at the switch, or `None` if it has missed that.
+    async fn run_previous(&self, committee: Arc<Committee>) -> anyhow::Result<Option<u64>> {
         tracing::info!("running the previous release until the network switches");
         let (mut previous, committee) =
             (Previous::start()?, tokio::sync::watch::Sender::new(committee));
+        let moved_at = Cell::new(Instant::now());
         let watch = async {
-            let (mut height, mut moved_at) = (0, Instant::now());
+            let mut height = 0;
             loop {
                 sleep(LOOKS_APART).await;
                 previous.ensure_running()?;
                 let Ok(glance) = self.node.read::<Glance>("/v1/status").await else { continue };
                 if std::mem::replace(&mut height, glance.height) != glance.height {
-                    moved_at = Instant::now();
+                    moved_at.set(Instant::now());
                 }
                 let mut known = committee.borrow().clone();
                 let path = format!("/v1/handovers?from={}", known.era());
@@ -166,7 +151,17 @@ impl<'a> Upgrade<'a> {
                         return Ok(Some(glance.height));
                     }
                 }
-                if glance.mismatch.is_some() && moved_at.elapsed() > patience {
+            }
+        };
+        // From a port of its own, so that the child runs on. A newcomer's shows no height at all.
+        let rescue = async {
+            loop {
+                sleep(LOOKS_APART).await;
+                let is_stranded = || moved_at.get().elapsed() > STRANDED_AFTER;
+                if is_stranded()
+                    && self.ask_peers((self.listen.ip(), 0).into()).await.unwrap_or(false)
+                    && is_stranded()
+                {
                     return Ok(None);
                 }
             }
@@ -182,6 +177,7 @@ impl<'a> Upgrade<'a> {
         };
         let outcome: anyhow::Result<_> = tokio::select! {
             outcome = watch => outcome,
+            outcome = rescue => outcome,
             never = signal => never,
         };
         if let Ok(Some(_)) = outcome {
@@ -207,22 +203,22 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Whether nodes of this release prove the switch. It asks as a newcomer does, and keeps nothing.
-    async fn ask_peers(&self, patience: Duration) -> anyhow::Result<bool> {
-        tracing::info!("asking peers for {patience:?} whether the network has switched");
+    async fn ask_peers(&self, from: SocketAddr) -> anyhow::Result<bool> {
+        tracing::info!("asking peers for {ASKED_FOR:?} whether the network has switched");
         let (folder, scratch) = (FolderView::open(&self.config.data)?, Arc::new(MemoryDisk::new()));
         let mut handovers = vec![0; folder.len(DataFile::Handovers)? as usize];
         if !handovers.is_empty() {
             folder.read_at(DataFile::Handovers, 0, &mut handovers)?;
             scratch.write_at(DataFile::Handovers, 0, &handovers)?;
         }
-        let mut socket = UdpSocket::bind(self.listen, self.genesis.genesis())?;
+        let mut socket = UdpSocket::bind(from, self.genesis.genesis())?;
         let (stranger, record) = (Secret::generate(), Arc::<MemorySigningDisk>::default());
         let asking =
             lattice_node::find_seat(self.genesis, &stranger, scratch.clone(), record, &mut socket);
         // Its advice is for a newcomer.
         let asking = asking.with_subscriber(NoSubscriber::new());
         let proof = async {
-            let mut read_bytes = handovers.len() as u64;
+            let mut read_bytes = 0;
             loop {
                 sleep(LOOKS_APART).await;
                 let bytes = scratch.len(DataFile::Handovers)?;
@@ -234,7 +230,7 @@ impl<'a> Upgrade<'a> {
         };
         tokio::select! {
             proved = proof => proved,
-            asked = timeout(patience, asking) => {
+            asked = timeout(ASKED_FOR, asking) => {
                 asked.ok().transpose()?;
                 Ok(read(self.genesis, scratch.clone()).1)
             }

@@ -39,6 +39,16 @@ impl Homes {
             .await
     }
 
+    async fn agree_without_1(&self) {
+        let motion = self.signal(0, THIS_RELEASE).await;
+        for node in [2, 3] {
+            self.signal(node, THIS_RELEASE).await;
+        }
+        for node in [2, 3] {
+            self.approve(node, motion).await.unwrap();
+        }
+    }
+
     async fn await_next_era(&self) {
         for node in 0..4 {
             self.until(node, async |api| Some(api.status().await.ok()?.era == 1)).await;
@@ -94,13 +104,7 @@ async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back()
     homes.kill(1);
     homes.shell("cp -a 1 snapshot");
     homes.start(1);
-    let motion = homes.signal(0, THIS_RELEASE).await;
-    for node in [2, 3] {
-        homes.signal(node, THIS_RELEASE).await;
-    }
-    for node in [2, 3] {
-        homes.approve(node, motion).await.unwrap();
-    }
+    homes.agree_without_1().await;
     homes.await_next_era().await;
     (0..4).for_each(|node| homes.kill(node));
 
@@ -114,6 +118,18 @@ async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back()
     sleep(Duration::from_secs(12)).await;
     homes.start(3);
     assert!(!homes.runs_previous(1).await, "a witness that started late was not heard");
+}
+
+#[tokio::test]
+async fn a_node_whose_child_shows_nothing_of_the_switch_learns_it_from_its_peers() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    homes.start_with_previous(1);
+    assert!(homes.runs_previous(1).await);
+    homes.agree_without_1().await;
+    homes.await_next_era().await;
+    homes.decide(2).await;
 }
 
 #[tokio::test]
