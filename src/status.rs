@@ -45,12 +45,21 @@ struct Overview {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let overview = args.remote.ask(async |client| {
         if let Some(patience) = args.wait {
-            let is_done = |status: Status| match status.departure {
+            let is_done = |status: &Status| match status.departure {
                 Some(departure) => departure.is_safe(),
                 None if status.is_follower() => matches!(status.health(), Health::Ready { .. }),
                 None => status.is_voting() && status.holds_all_verdicts(),
             };
-            let caught_up = async || Ok(is_done(client.status().await?).then_some(()));
+            let caught_up = async || {
+                let status = client.status().await?;
+                if !is_done(&status) {
+                    return Ok(None);
+                }
+                // A newcomer votes a moment before its first hello is final.
+                let is_seated = status.departure.is_none() && !status.is_follower();
+                let is_absent = is_seated && client.validator(status.validator).await?.entry.absent;
+                Ok((!is_absent).then_some(()))
+            };
             // However the wait ends, the status below says how the node is.
             _ = tokio::time::timeout(patience, repeat(ClientError::is_transient, caught_up)).await;
         }
