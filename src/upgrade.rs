@@ -190,8 +190,7 @@ impl<'a> Upgrade<'a> {
         let ((me, secret), page) =
             (seat_in(committee, &KeyFiles::beside(&self.config.key))?, self.node.motions().await?);
         let Glance { version, .. } = self.node.read("/v1/status").await?;
-        let signal = readiness::signal_to(&version, committee);
-        let step = readiness::next_step(me, signal, &page.coming_rules, &page.motions);
+        let step = readiness::next_step(me, &version, &page.coming_rules, &page.motions);
         let Some(step) = step.filter(|_| page.era == committee.era()) else { return Ok(()) };
         let done = match step {
             Step::Propose(_) => "told the network that this validator is ready to switch",

@@ -10,20 +10,16 @@ use lattice_api::{
 };
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::{
-    Approval, Change, Committee, Digest, Motion, Petition, Release, Rules, Secret, ValidatorId,
+    Approval, Change, Digest, Motion, Petition, Release, Rules, Secret, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, collections::BTreeMap, fmt, sync::LazyLock};
+use std::{cmp::Reverse, collections::BTreeMap, fmt};
 
 /// Their ledgers refuse a [`Release`], and hold a switch to no threshold.
 const UNPREPARED: [&str; 3] = ["0.2.0", "0.3.0", "0.4.0"];
 
-/// What stands for this release in those: a key for shard 0.
-static MARK: LazyLock<Change> = LazyLock::new(|| {
-    let versions = [THIS_RELEASE.protocol, THIS_RELEASE.messages].map(u16::to_be_bytes);
-    let seed = Digest::of(&[b"lattice-release", versions.as_flattened()]);
-    Change::Producer { shard: 0, key: Secret::from_seed(seed).signing_key() }
-});
+/// In those, a motion that states the same rules this often stands for this release.
+const REPEATS: usize = 3;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -32,18 +28,20 @@ pub enum Step {
     Approve(Digest),
 }
 
-/// The motion that a node of this `version` takes. The mark changes nothing, since the present key
-/// comes back in the same step.
-pub fn signal_to(version: &str, committee: &Committee) -> Vec<Change> {
-    let present = Change::Producer { shard: 0, key: committee.genesis().producers[0] };
+/// The motion that a node of this `version` takes. Repeating the coming rules can undo nothing, since
+/// the ledger drops the motion if others pass, and no node approves one that was stale when it was logged.
+fn signal_to(version: &str, coming_rules: &Rules) -> Vec<Change> {
     match UNPREPARED.contains(&version) {
-        true => vec![MARK.clone(), present],
+        true => vec![Change::Rules(coming_rules.clone()); REPEATS],
         false => vec![THIS_RELEASE.into()],
     }
 }
 
 fn release_named_by(changes: &[Change]) -> Option<Release> {
-    Release::named_by(changes).or(changes.contains(&MARK).then_some(THIS_RELEASE))
+    let repeats_rules =
+        |run: &[Change]| run[0].new_rules().is_some() && run.iter().all(|it| *it == run[0]);
+    Release::named_by(changes)
+        .or(changes.windows(REPEATS).any(repeats_rules).then_some(THIS_RELEASE))
 }
 
 /// Of a motion or a handover.
@@ -111,20 +109,18 @@ fn approvals(entry: &MotionEntry) -> Option<&[ValidatorId]> {
     if let Stage::Open { approvals, .. } = &entry.stage { Some(approvals) } else { None }
 }
 
+/// `version` is the node's. The coming `rules` and the `motions` are of one height.
 pub fn next_step(
     me: ValidatorId,
-    signal: Vec<Change>,
+    version: &str,
     rules: &Rules,
     motions: &[MotionEntry],
 ) -> Option<Step> {
     let (open, passed): (Vec<_>, Vec<_>) = motions.iter().partition(|it| approvals(it).is_some());
-    // The switch is settled, or the mark would undo a change of the key.
-    let is_in_the_way = |change: &Change| {
-        signal.contains(change) || (signal.contains(&MARK) && change.shard() == Some(0))
-    };
-    if passed.iter().flat_map(|it| &it.motion.changes).any(is_in_the_way) {
+    if passed.iter().any(|it| names_this_release(&it.motion.changes)) {
         return None;
     }
+    let signal = signal_to(version, rules);
     // A seat has one open motion, and its operator's own is never replaced.
     let own = open.iter().map(|it| &it.motion).find(|motion| motion.validator == me);
     if own.is_none_or(|own| names_this_release(&own.changes) && own.changes != signal) {
@@ -170,12 +166,9 @@ impl Step {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::Genesis;
 
-    fn committee() -> Committee {
-        let rules = Rules { validators: 7, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
-        Committee::new(Genesis::for_test(1, rules, |seat| format!("127.0.0.1:{}", 7600 + seat)))
-            .unwrap()
+    fn rules() -> Rules {
+        Rules { validators: 7, shards: 1, backers: 1, checkers: 1, ..Rules::default() }
     }
 
     fn open(validator: ValidatorId, changes: Vec<Change>) -> MotionEntry {
@@ -197,10 +190,9 @@ mod tests {
 
     #[test]
     fn no_one_approves_until_more_than_a_bare_quorum_is_ready() {
-        let committee = committee();
         for version in ["0.4.0", "0.5.0"] {
-            let signal = signal_to(version, &committee);
-            let step = |motions: &[_]| next_step(6, signal.clone(), committee.rules(), motions);
+            let signal = signal_to(version, &rules());
+            let step = |motions: &[_]| next_step(6, version, &rules(), motions);
             let mut signals = Vec::from_iter((1..7).rev().map(|seat| open(seat, signal.clone())));
             assert_eq!(step(&[]), Some(Step::Propose(signal.clone())));
             assert_eq!(step(&signals[..5]), None);
@@ -211,26 +203,26 @@ mod tests {
     }
 
     #[test]
-    fn a_signal_neither_changes_the_producer_nor_replaces_an_operator_s_motion() {
-        let (committee, key) = (committee(), Secret::test_producer(2, 0).signing_key());
-        let (signal, rekeying) =
-            (signal_to("0.4.0", &committee), Change::Producer { shard: 0, key });
-        let step = |me, motions: &[_]| next_step(me, signal.clone(), committee.rules(), motions);
-        let mut motions = Vec::from_iter((1..7).map(|seat| open(seat, signal.clone())));
-        motions.push(open(0, vec![MARK.clone(), rekeying.clone()]));
-        assert_eq!(step(6, &motions), Some(Step::Approve(motions[0].id)));
-        assert_eq!(step(0, &motions), Some(Step::Propose(signal.clone())));
+    fn a_signal_neither_undoes_a_change_nor_replaces_an_operator_s_motion() {
+        let coming = Rules { checkers: 2, ..rules() };
+        let [stale, signal] = [&rules(), &coming].map(|rules| signal_to("0.4.0", rules));
+        assert!(signal.iter().all(|change| change.new_rules() == Some(&coming)));
+        let step = |me, motions: &[_]| next_step(me, "0.4.0", &coming, motions);
+        let mut motions = Vec::from_iter((0..6).map(|seat| open(seat, stale.clone())));
+        motions.push(open(6, vec![Change::Rules(rules())]));
+        assert_eq!(
+            (step(0, &motions), step(6, &motions)),
+            (Some(Step::Propose(signal.clone())), None)
+        );
 
-        motions[6] = open(0, vec![rekeying]);
-        assert_eq!(step(0, &motions), Some(Step::Approve(motions[0].id)));
-        motions[6].stage = Stage::Passed { height: 64 };
-        assert_eq!(step(6, &motions), None);
+        motions.splice(..6, (0..6).map(|seat| open(seat, signal.clone())));
+        assert_eq!(step(6, &motions), Some(Step::Approve(motions[0].id)));
     }
 
     #[test]
     fn this_release_shows_who_is_ready_for_one_that_it_does_not_know() {
         let signal = |seat, protocol| open(seat, vec![Release { protocol, messages: 7 }.into()]);
-        let switch = Switch::of(&[signal(0, 99), signal(2, 8), signal(5, 8)], committee().rules());
+        let switch = Switch::of(&[signal(0, 99), signal(2, 8), signal(5, 8)], &rules());
         assert_eq!(
             switch.unwrap().to_string(),
             "to protocol 8 with messages of version 7 needs 6 validators, and 2 are ready: [2, 5]"
