@@ -18,6 +18,7 @@ from lab.switching.network import DISPUTED_SHARDS, Network, Outcome
 
 BLOCK_GAP_S = 1.0
 WAVERING = 0
+LAST_HEIGHTS = 6
 
 
 class Drill:
@@ -55,7 +56,10 @@ class Drill:
         nodes.reinstall(killed)
         nodes.get(killed, "/health")
         self.is_near.set()
-        eventually("the switch", lambda: (nodes.ask(killed, "/v1/status") or {}).get("era") or None)
+        eventually("the last heights", lambda: nodes.switches_within(LAST_HEIGHTS) or None)
+        # Among seven, disputes then stay open for its report.
+        with nodes.lane_paused(killed):
+            eventually("the switch", lambda: nodes.get(killed, "/v1/status")["era"] or None)
         time.sleep(random.uniform(0, 2))
         nodes.kill(killed)
         time.sleep(5)

@@ -1,9 +1,13 @@
 """Validators of two releases, and their clients."""
 
 import json
+import os
 import random
+import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +19,11 @@ from lab.nodes import BrokenError, Nodes, eventually
 SHARDS, DISPUTED_SHARDS = 8, 3
 DISPUTE_UNITS = 2_000_000_000
 """For all validators together. Among seven, a block takes long enough for a lie to come first."""
+
+
+def _children_of(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for listed in lists for child in listed.read_text().split()]
 
 
 @dataclass
@@ -43,6 +52,24 @@ class Network(Nodes):
             self.kill(validator)
         (self.upgraded.add if is_new else self.upgraded.discard)(validator)
         self.start(validator)
+
+    @contextmanager
+    def lane_paused(self, validator: int) -> Iterator[None]:
+        """Its worker is the last in the line of its children."""
+        worker = self.processes[validator].pid
+        while children := _children_of(worker):
+            worker = children[0]
+        os.kill(worker, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(worker, signal.SIGCONT)
+
+    def switches_within(self, heights: int) -> bool:
+        page = self.get(1, "/v1/motions")
+        ends = (each["height"] for each in page["motions"] if each["stage"] == "passed")
+        return bool(page["era"]) or any(end <= page["height"] + heights for end in ends)
 
     def ready(self) -> list[int]:
         """Whom the new release's `status` shows as ready."""
