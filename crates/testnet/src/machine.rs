@@ -92,6 +92,7 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
         // Jitter belongs to a whole probe: between its chunks it would be filtered out as noise.
         if self.probe_calls.is_multiple_of(self.share.probe_calls()) {
             self.probe_slowness = self.hardware.draw_probe_slowness();
+            self.ballast.start_afresh();
         }
         self.probe_calls += 1;
         self.ballast.probe(self.probe_slowness);

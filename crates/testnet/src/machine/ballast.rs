@@ -78,6 +78,12 @@ impl<L: Load> Ballast<L> {
         Ok(())
     }
 
+    /// The next call pays for no gap. A probe goes by its quickest call, and the time before its
+    /// first is not timed.
+    pub fn start_afresh(&mut self) {
+        self.end = Duration::ZERO;
+    }
+
     /// One call of a probe.
     pub fn probe(&mut self, slowness: f64) {
         match self.is_counted {
