@@ -17,6 +17,7 @@ use std::{
 #[command(after_help = "\
 Examples:
   lattice approve ID --key bob.key                                 Sign and send
+  lattice approve ID ID ID --key bob.key                           The same for several at once
   lattice approve motion.json                                      Only read it, offline
   lattice approve motion.json --key bob.key --out approval.json    Sign offline, for `lattice send`
 
@@ -26,6 +27,9 @@ pub struct Args {
     /// The motion's whole id, or a file from `lattice pending --out`
     #[arg(value_name = "ID|FILE")]
     motion: String,
+    /// The ids of further motions
+    #[arg(value_name = "ID", conflicts_with = "out")]
+    further: Vec<Digest>,
     /// The approving validator's secret key file; without it, the motion is only shown
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -44,17 +48,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(id) => args.online(id)?,
         Err(_) => args.by_file(args.motion.as_ref())?,
     };
-    args.output.print(&shown)?;
+    shown.iter().try_for_each(|motion| args.output.print(motion))?;
     match (&args.key, &args.out) {
         (None, _) => tell!("Nothing is signed: give --key to approve it."),
         (_, Some(out)) => tell!("Wrote {}: anyone can send it with `lattice send`.", out.display()),
         _ => {}
     }
-    Ok(Shown::exit_code(&[shown]))
+    Ok(Shown::exit_code(&shown))
 }
 
 impl Args {
-    fn by_file(&self, path: &Path) -> anyhow::Result<Shown> {
+    fn by_file(&self, path: &Path) -> anyhow::Result<Vec<Shown>> {
         let exists = path == files::STANDARD_INPUT || path.exists();
         ensure!(
             exists,
@@ -67,18 +71,21 @@ impl Args {
             return self.online(motion.id());
         }
         self.sign(&motion, &succession)?;
-        Ok(Shown::new(&motion, &rules))
+        Ok(vec![Shown::new(&motion, &rules)])
     }
 
-    fn online(&self, id: Digest) -> anyhow::Result<Shown> {
+    /// It sends none until it has signed all.
+    fn online(&self, first: Digest) -> anyhow::Result<Vec<Shown>> {
         self.access.run(async |network| {
-            let motion = network.motion(&id)?.motion.clone();
-            if let Some(unsent) = self.sign(&motion, &network.succession)? {
-                let petition = Petition::Approval(unsent);
-                network.send(&petition).await?;
-                network.refresh_after(&[petition]).await?;
+            let (mut motions, mut unsent) = (Vec::new(), Vec::new());
+            for id in [&first].into_iter().chain(&self.further) {
+                let motion = network.motion(id)?.motion.clone();
+                unsent.extend(self.sign(&motion, &network.succession)?.map(Petition::Approval));
+                motions.push(motion);
             }
-            Ok(network.show(&motion))
+            network.send_all(&unsent).await.into_iter().try_for_each(|sent| sent.map(drop))?;
+            network.refresh_after(&unsent).await?;
+            Ok(motions.iter().map(|motion| network.show(motion)).collect())
         })
     }
 

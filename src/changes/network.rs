@@ -7,6 +7,7 @@ use crate::{
     remote::{Remote, await_news, await_node, by_deadline, check_network, follow, persist, repeat},
 };
 use anyhow::{Context, bail};
+use futures::{StreamExt, stream};
 use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
@@ -22,6 +23,9 @@ use std::{
     time::Duration,
 };
 use tokio::time::Instant;
+
+/// Each waits about a second for its height.
+const SENT_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -168,6 +172,11 @@ impl Network {
         let is_final = |status: &Outcome| *status != Outcome::Pending;
         let send = async || Ok(Some(self.client.petition(petition).await?.status).filter(is_final));
         repeat(ClientError::is_transient, send).await
+    }
+
+    /// The outcomes are in the same order.
+    pub async fn send_all(&self, petitions: &[Petition]) -> Vec<Result<Outcome, ClientError>> {
+        stream::iter(petitions).map(|it| self.send(it)).buffered(SENT_AT_ONCE).collect().await
     }
 
     pub fn open_motion_of(&self, validator: ValidatorId) -> Option<&MotionEntry> {

@@ -1,13 +1,9 @@
 use super::{network::Access, shown::Shown};
 use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
-use futures::{StreamExt, stream};
 use lattice_protocol::{Approval, Petition, Signed};
 use lattice_testnet::tell;
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode};
-
-/// Each waits about a second for its height.
-const AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -34,12 +30,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
         let pending = ids.iter().flat_map(|id| network.motion(id));
         let motions: Vec<_> = pending.map(|entry| entry.motion.clone()).collect();
-        let send = async |signed| network.send(&Petition::Approval(signed)).await;
-        let outcomes: Vec<_> =
-            stream::iter(approvals.clone()).map(send).buffered(AT_ONCE).collect().await;
-        let confirmed = approvals.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
-        let confirmed = confirmed.map(|(signed, _)| Petition::Approval(*signed));
-        network.refresh_after(&Vec::from_iter(confirmed)).await?;
+        let petitions = Vec::from_iter(approvals.iter().copied().map(Petition::Approval));
+        let outcomes = network.send_all(&petitions).await;
+        let confirmed = petitions.into_iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
+        network.refresh_after(&Vec::from_iter(confirmed.map(|(petition, _)| petition))).await?;
         Ok((outcomes, Vec::from_iter(motions.iter().map(|motion| network.show(motion)))))
     })?;
     shown.iter().try_for_each(|motion| args.output.print(motion))?;

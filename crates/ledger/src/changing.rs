@@ -115,7 +115,6 @@ impl Ledger {
         for (at, change) in motion.changes.iter().enumerate() {
             let Some(shard) = change.shard() else { continue };
             let earlier = || self.governance.coming_changes().chain(&motion.changes[..at]);
-            change.follows(&self.rules.after(earlier()), &self.seats)?;
             let is_open_now = shard < self.rules.shards && !self.blocks.retired.contains(&shard);
             let latest = earlier().filter_map(Change::opening).rfind(|it| it.0 == shard);
             let is_open = latest.map_or(is_open_now, |(_, is_open)| is_open);

@@ -36,7 +36,7 @@ pub(crate) fn check(
     changes: &[Change],
     (rules, seats): &(Rules, Seats),
 ) -> Result<(), ChangeError> {
-    let (after, _) = Change::follow(changes, (rules.clone(), seats.clone()))?;
+    let after = Change::follow(changes, rules, seats)?;
     // New rules may have been written for another size than they meet.
     let stated = changes.iter().filter_map(Change::new_rules).next_back();
     let others =

@@ -5,7 +5,7 @@ use crate::{
     MAX_VALIDATORS, Release, Rules, RulesError, Seats, StakeChange, Statement, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
-use std::{cell::LazyCell, slice};
+use std::{cell::LazyCell, collections::BTreeMap, slice};
 use utoipa::ToSchema;
 
 /// A new identity takes every validator about a millisecond to check.
@@ -202,11 +202,15 @@ impl Change {
 
     /// Whether it names only what a network with these rules has. The number of a new shard or seat
     /// also depends on the changes before it: see [`Self::follow`].
-    pub fn fits(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
+    fn fits(
+        &self,
+        rules: &Rules,
+        is_occupied: impl Fn(ValidatorId) -> bool,
+    ) -> Result<(), ChangeError> {
         match (self, self.validator().or(self.stake().map(|stake| stake.validator))) {
             (Self::AddSeat { validator: MAX_VALIDATORS.., .. }, _) => Err(ChangeError::SeatNumber),
             (Self::AddSeat { .. }, _) => Ok(()),
-            (_, Some(id)) if !seats.contains(id) => Err(ChangeError::UnknownValidator(id)),
+            (_, Some(id)) if !is_occupied(id) => Err(ChangeError::UnknownValidator(id)),
             (&Self::Producer { shard, .. } | &Self::RetireShard { shard }, _)
                 if shard >= rules.shards =>
             {
@@ -219,30 +223,33 @@ impl Change {
     }
 
     /// Whether it can be made just when these are the rules.
-    pub fn follows(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
+    fn follows(
+        &self,
+        rules: &Rules,
+        is_occupied: impl Fn(ValidatorId) -> bool,
+    ) -> Result<(), ChangeError> {
         match *self {
             Self::AddShard { shard, .. } if shard > rules.shards => {
                 Err(ChangeError::NextShard(rules.shards))
             }
-            Self::AddSeat { validator, .. } if seats.contains(validator) => {
+            Self::AddSeat { validator, .. } if is_occupied(validator) => {
                 Err(ChangeError::OccupiedSeat(validator))
             }
-            _ => self.fits(rules, seats),
+            _ => self.fits(rules, is_occupied),
         }
     }
 
-    /// The rules and seats that these changes lead to, if each can be made in its turn. They take
+    /// The rules that these changes lead to, if each can be made in its turn. They take
     /// effect together, so only the last size has to suit the rules.
-    pub fn follow(
-        changes: &[Self],
-        (mut rules, mut seats): (Rules, Seats),
-    ) -> Result<(Rules, Seats), ChangeError> {
+    pub fn follow(changes: &[Self], rules: &Rules, seats: &Seats) -> Result<Rules, ChangeError> {
+        let (mut rules, mut changed) = (rules.clone(), BTreeMap::new());
         for change in changes {
-            change.follows(&rules, &seats)?;
-            (rules, seats) = (rules.after([change]), seats.after([change]));
+            change.follows(&rules, |id| changed.get(&id).copied().unwrap_or(seats.contains(id)))?;
+            changed.extend(change.occupancy());
+            rules = rules.after([change]);
         }
         rules.validate_v1().map_err(|why| ChangeError::Size(rules.validators, why))?;
-        Ok((rules, seats))
+        Ok(rules)
     }
 
     /// What a new change must meet, beyond [`Self::fits`]. A client takes the quorum's word for it.
@@ -378,7 +385,7 @@ impl Motion {
         })
     }
 
-    /// As [`Change::fits`], and whether it is small enough.
+    /// Whether it is small enough, and names only seats and shards that the network has.
     pub fn fits(&self, rules: &Rules, seats: &Seats) -> Result<(), ChangeError> {
         let most_seats = rules.seats_given_at_once();
         let rotations = self.new_identities().count();
@@ -395,8 +402,10 @@ impl Motion {
             Err(ChangeError::TooManySeats(most_seats))
         } else {
             // It may set the stake of a seat that it adds.
-            let seats = seats.after(self.changes.iter().filter(|change| change.adds_a_seat()));
-            self.changes.iter().try_for_each(|change| change.fits(rules, &seats))
+            let adds = |id| self.changes.iter().any(|it| it.occupancy() == Some((id, true)));
+            self.changes
+                .iter()
+                .try_for_each(|it| it.fits(rules, |id| seats.contains(id) || adds(id)))
         }
     }
 }

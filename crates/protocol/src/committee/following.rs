@@ -126,8 +126,7 @@ impl Committee {
         if handover.era() != this.era {
             return Err(ProofError::Era { found: handover.era(), known: this.era });
         }
-        let fit =
-            Change::follow(&handover.changes, (this.rules().clone(), this.seats.clone())).is_ok();
+        let fit = Change::follow(&handover.changes, this.rules(), &this.seats).is_ok();
         let keys = keys.filter(|_| fit).ok_or(ProofError::Changes(this.era))?;
         Arc::make_mut(this).hand_over(&handover.changes, keys);
         Ok(())
