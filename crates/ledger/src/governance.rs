@@ -77,6 +77,8 @@ pub enum Denial {
     TooFewReady { ready: usize, needed: usize },
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
     KeysAreChanging(u64),
+    #[error("motion {0} is approved and vacates this seat, so it can no longer change itself")]
+    Leaving(Digest),
     #[error(
         "this seat has changed itself too often; it can again in {hours} hours, or sooner by another validator's motion"
     )]
@@ -316,6 +318,12 @@ impl Governance {
         if let Some(passed) = self.scheduled.iter().find(rekeys) {
             return Err(Denial::KeysAreChanging(passed.height));
         }
+        let vacates_it = |open: &&OpenMotion| {
+            open.is_approved() && seats_vacated(&open.motion).any(|id| id == validator)
+        };
+        if let Some(open) = self.open.values().find(vacates_it) {
+            return Err(Denial::Leaving(open.id));
+        }
         let spare_us = (OWN_MOTIONS_AT_ONCE - 1) * OWN_MOTION_EVERY_US;
         match self.authorship(validator).rested_us.saturating_sub(now_us + spare_us) {
             0 => Ok(()),
@@ -518,18 +526,17 @@ impl Governance {
         if !self.enacted.is_empty() {
             self.ticket_seed = Some(beacon);
         }
-        for change in &self.enacted {
-            let rekeyed = change.new_identity().map(|(seat, _)| seat);
-            let Some(validator) = rekeyed.or(change.unseats()) else { continue };
-            // One that has had its quorum may wait through several handovers for its turn.
-            self.open.retain(|&author, open| author != validator || open.is_approved());
-            for open in self.open.values_mut().filter(|open| !open.is_approved()) {
-                open.approvals = without(&open.approvals, validator);
-            }
-            if change.gives_a_seat() {
-                self.authors.entry(validator).or_default().rested_us = 0;
-                revise(&mut self.stake_revisions, validator);
-            }
+        let loses_keys = |it: &Change| it.new_identity().map(|(seat, _)| seat).or(it.vacated());
+        let silenced = Signers::from_iter(self.enacted.iter().filter_map(loses_keys));
+        // One that has had its quorum may wait through several handovers for its turn.
+        self.open.retain(|&author, open| !silenced.contains(author) || open.is_approved());
+        for open in self.open.values_mut().filter(|open| !open.is_approved()) {
+            open.approvals =
+                open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();
+        }
+        for validator in due.iter().flat_map(|passed| seats_given(&passed.motion)) {
+            self.authors.entry(validator).or_default().rested_us = 0;
+            revise(&mut self.stake_revisions, validator);
         }
     }
 }

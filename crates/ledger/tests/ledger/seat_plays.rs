@@ -275,7 +275,8 @@ fn the_promises_and_the_limits_hold_at_every_size_on_any_way() {
             handovers: Vec::new(),
             tally: &mut tally,
         };
-        (1..=HEIGHTS).for_each(|height| play.step(height, (seed + 2 * height / HEIGHTS) % 2 == 0));
+        (1..=HEIGHTS)
+            .for_each(|height| play.step(height, (seed + 2 * height / HEIGHTS).is_multiple_of(2)));
     }
     println!("{tally:#?}");
     // Each size from 4 to 24, each obstacle, and each kind of verdict.

@@ -115,10 +115,13 @@ fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
 }
 
 #[test]
-fn a_validator_cannot_vacate_its_own_seat_alone() {
+fn a_validator_can_neither_vacate_its_seat_alone_nor_put_that_off_by_moving() {
     let mut net = Net::new(7, 1, 2);
     propose(&mut net, 6, &[vacate(6)]).unwrap();
     assert_eq!(net.end_era(), 7);
+    let id = net.agree(0, &[vacate(6)]).motion().unwrap().id();
+    let moving = Change::Address { validator: 6, address: "moved:1".into() };
+    assert_eq!((propose(&mut net, 6, &[moving]), net.end_era()), (Err(Denial::Leaving(id)), 6));
 }
 
 #[test]
