@@ -8,12 +8,12 @@ mod roll_call;
 
 use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
-use lattice_api::{client::Client, wire::HandoverPage};
+use lattice_api::{client::Client, hear_followers, wire::HandoverPage};
 use lattice_link::UdpSocket;
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
 use lattice_store::{
-    DataFile, Disk, FolderView, KeptHandovers, Known, MemoryDisk, MemorySigningDisk,
+    DataFile, Disk, FolderView, KeptHandovers, Known, MemoryDisk, MemorySigningDisk, NO_SEAT,
 };
 use previous::Previous;
 use readiness::{Step, names_this_release};
@@ -25,7 +25,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    net::TcpListener,
+    time::{Instant, sleep, timeout},
+};
 use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
 const LOOKS_APART: Duration = Duration::from_millis(250);
@@ -107,7 +110,7 @@ impl<'a> Upgrade<'a> {
         // could not read a witness that has switched. That matters only if it may complete a quorum.
         let has_switched = is_in_folder
             || is_kept()
-            || (!self.is_spare(&committee).await? && self.ask_peers(self.listen).await?);
+            || (!self.is_spare(&committee).await? && self.hear_witnesses(&committee).await?);
         let shown = if has_switched { None } else { self.run_previous(committee).await? };
         tracing::info!(
             "the network has switched to this release, so --previous is no longer needed"
@@ -122,6 +125,18 @@ impl<'a> Upgrade<'a> {
         };
         let found = roll_call::finds_earlier_quorum(committee, me, self.listen).await;
         found.with_context(|| format!("cannot listen on UDP {}", self.listen))
+    }
+
+    /// Whether a validator or a follower proves the switch.
+    async fn hear_witnesses(&self, committee: &Arc<Committee>) -> anyhow::Result<bool> {
+        let api = self.config.api;
+        let listener =
+            TcpListener::bind(api).await.with_context(|| format!("cannot serve HTTP on {api}"))?;
+        let me = seat_in(committee, &KeyFiles::beside(&self.config.key)).map_or(NO_SEAT, |it| it.0);
+        tokio::select! {
+            () = hear_followers(listener, (me, committee.clone()), |it| names_this_release(&it.changes)) => Ok(true),
+            asked = self.ask_peers(self.listen) => asked,
+        }
     }
 
     /// Returns the node's height at the switch, or `None` if it has missed that.

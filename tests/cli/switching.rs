@@ -1,18 +1,39 @@
 //! `lattice node --previous`, and what a switch means to the release that it ends.
 
-use crate::restores::Homes;
+use crate::{LATTICE, restores::Homes};
 use lattice_api::{
     client::ClientError,
     wire::{ErrorCode, Health},
 };
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::{Approval, Digest, Motion, Petition, Release, Secret};
-use std::{net::UdpSocket, time::Duration};
+use std::{
+    net::UdpSocket,
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 const SWITCHED: &str = "the network has switched to this release";
+const FOLLOWER: usize = 9;
+
+struct Follower(Child);
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
 
 impl Homes {
+    fn follower_of(&self, node: usize) -> Follower {
+        let (api, upstream) = (self.address(FOLLOWER), self.address(node));
+        let arguments = format!("follow --data follower --api {api} --upstream {upstream}");
+        let mut command = Command::new(LATTICE);
+        command.args(arguments.split(' ')).current_dir(&self.folder.0).stderr(Stdio::null());
+        Follower(command.spawn().unwrap())
+    }
+
     async fn petition(
         &self,
         node: u16,
@@ -106,12 +127,20 @@ async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back()
     homes.start(1);
     homes.agree_without_1().await;
     homes.await_next_era().await;
+    let follower = homes.follower_of(1);
+    homes.until(FOLLOWER, async |api| Some(api.status().await.ok()?.era == 1)).await;
     (0..4).for_each(|node| homes.kill(node));
 
     homes.shell("rm -r 2/data");
     homes.start_with_previous(2);
     assert!(!homes.runs_previous(2).await, "the handovers beside the record did not count");
     homes.kill(2);
+
+    homes.shell("rm -r 1; cp -a snapshot 1");
+    homes.start_with_previous(1);
+    assert!(!homes.runs_previous(1).await, "its follower was not heard");
+    homes.kill(1);
+    drop(follower);
 
     homes.shell("rm -r 1; mv snapshot 1");
     homes.start_with_previous(1);

@@ -9,6 +9,7 @@ mod feed;
 #[cfg(test)]
 mod fixtures;
 pub mod following;
+mod hearing;
 mod history;
 pub mod limits;
 mod margin;
@@ -26,6 +27,7 @@ mod ticker;
 pub mod wire;
 
 pub use disputes::{DisputeQuery, Found};
+pub use hearing::hear_followers;
 pub use history::{History, Proved};
 pub use lattice_node::Attendance;
 pub use recent::{Recent, VERDICTS_PER_SHARD};

@@ -1,0 +1,87 @@
+//! What a node serves while it does not know which release to run (`docs/switching.md`): just enough
+//! for a follower to show it the handovers that it lacks.
+
+use crate::{
+    Submission,
+    following::{Testimony, TestimonyReceipt},
+    limits::TESTIMONY_BYTES,
+    wire::{ErrorBody, ErrorCode, HealthReport, Status},
+};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::header::CONNECTION,
+    middleware::map_response,
+    response::Response,
+    routing::{get, post},
+};
+use lattice_protocol::{Committee, Handover, ValidatorId};
+use std::{sync::Arc, time::Duration};
+use tokio::{net::TcpListener, sync::watch};
+
+const WHY: &str = "the node is asking whether the network has switched to its release";
+/// A false proof keeps its connection this long, which bounds the checks that one client can cause.
+const REST_AFTER_LIE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct Hearing {
+    me: ValidatorId,
+    is_sought: fn(&Handover) -> bool,
+    /// As far as it has been shown, and whether the sought one was on the way.
+    known: watch::Sender<(Arc<Committee>, bool)>,
+}
+
+/// Returns once a client has proved such a handover after `committee`.
+pub async fn hear_followers(
+    listener: TcpListener,
+    (me, committee): (ValidatorId, Arc<Committee>),
+    is_sought: fn(&Handover) -> bool,
+) {
+    let (known, mut shown) = watch::channel((committee, false));
+    let routes = Router::new()
+        .route("/v1/proofs", post(take_proof))
+        .route("/v1/status", get(async |State(it)| Json(status(&it))))
+        .route("/health", get(async |State(it)| HealthReport::from(status(&it))))
+        .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
+        .fallback(async || ErrorCode::CatchingUp.because(WHY))
+        // Its client's next request must reach the node that then has the port.
+        .layer(map_response(async |response: Response| ([(CONNECTION, "close")], response)))
+        .with_state(Hearing { me, is_sought, known });
+    tokio::select! {
+        _ = shown.wait_for(|&(_, is_found)| is_found) => {}
+        never = crate::serve(listener, routes) => match never {},
+    }
+}
+
+fn status(hearing: &Hearing) -> Status {
+    let committee = hearing.known.borrow().0.clone();
+    Status {
+        validator: hearing.me,
+        name: committee.genesis().name.clone(),
+        network: *committee.id(),
+        history: Some(*committee.history()).filter(|history| history != committee.id()),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        rules: committee.rules().clone(),
+        era: committee.era(),
+        warnings: vec![WHY.into()],
+        ..Status::default()
+    }
+}
+
+async fn take_proof(
+    State(hearing): State<Hearing>,
+    Submission(testimony): Submission<Testimony, TESTIMONY_BYTES>,
+) -> Result<Json<TestimonyReceipt>, ErrorBody> {
+    let ((mut committee, was_found), mut handovers) =
+        (hearing.known.borrow().clone(), testimony.handovers);
+    handovers.retain(|handover| handover.era() >= committee.era());
+    if handovers.is_empty() {
+        return Ok(Json(TestimonyReceipt { news: false }));
+    }
+    if let Err(cause) = Committee::follow_true(&mut committee, &handovers) {
+        tokio::time::sleep(REST_AFTER_LIE).await;
+        return Err(ErrorCode::BadSignature.because(cause));
+    }
+    hearing.known.send_replace((committee, was_found || handovers.iter().any(hearing.is_sought)));
+    Ok(Json(TestimonyReceipt { news: true }))
+}
