@@ -167,13 +167,21 @@ class Eras:
                 is_open = kind == "add-shard"
         return is_open
 
-    def judges_of(self, verdict: Json) -> Json:
-        """The committee in which its block was logged."""
-        era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)
-        return self.committees[era]
+    def judges_of(self, verdict: Json) -> frozenset[int]:
+        """The seats when its block was logged, less those that were vacated without a report."""
+        reporters = {report["validator"] for report in verdict.get("reports", [])}
+        seats = seats_of(self._logged_in(verdict))
+        return frozenset(it for it in seats if it in reporters or self._stays(verdict, it))
 
     def rules_of(self, verdict: Json) -> Json:
-        return self.judges_of(verdict)["rules"]
+        rules = self._logged_in(verdict)["rules"]
+        times_us = (handover["header"]["time_us"] for handover in self.handovers)
+        spans_eras = any(verdict["logged_us"] <= us < verdict["closed_us"] for us in times_us)
+        return rules | {"validators": len(self.judges_of(verdict))} if spans_eras else rules
+
+    def _logged_in(self, verdict: Json) -> Json:
+        era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)
+        return self.committees[era]
 
     def quorum_of(self, verdict: Json) -> int:
         return formats.quorum(self.rules_of(verdict))
@@ -189,7 +197,7 @@ class Eras:
                 held_until_us = tenure.until_us
         return tenures
 
-    def stays(self, verdict: Json, validator: int) -> bool:
+    def _stays(self, verdict: Json, validator: int) -> bool:
         """Whether the seat was held for all of the block's life."""
         tenures = self.tenures_during(verdict, validator)
         return any(tenure.until_us >= verdict["closed_us"] for tenure in tenures)

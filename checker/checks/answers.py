@@ -7,7 +7,7 @@ from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.lies import Lies
 from checker.checks.rule import is_objection
-from checker.eras import Operator, seats_of
+from checker.eras import Operator
 from checker.formats import Json, Place
 from checker.scenario import Fault
 
@@ -73,15 +73,14 @@ class Truths:
         start, end = self._life(place)
         liars = {v for f in self._liars if f.start <= end and start < f.end for v in f.members}
         edges = {edge for f in self._faults for edge in (f.start, f.end) if start < edge < end}
-        seatings, verdict = self._history.seatings, self._history.first_seen[place].verdict
+        seatings = self._history.seatings
         edges |= {moment for moment, _ in seatings if start < moment < end}
-        judges = seats_of(self._history.eras.judges_of(verdict))
-        staying = frozenset(seat for seat in judges if self._history.eras.stays(verdict, seat))
+        judges = self._history.eras.judges_of(self._history.verdicts[place])
         for moment in (start, *edges):
             active = [fault for fault in self._faults if fault.covers(moment)]
             seats = scenario.seated_at(seatings, moment)
             has_quorum = scenario.is_quorum(scenario.largest_island(seats, active), seats)
-            up = scenario.largest_island(seats | judges, active) & staying
+            up = scenario.largest_island(seats | judges, active)
             honest = up - liars - {v for f in active if f.disables() for v in f.members}
             if has_quorum and not scenario.is_quorum(honest, judges):
                 return True

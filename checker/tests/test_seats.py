@@ -96,6 +96,13 @@ class Disputes(unittest.TestCase):
         late = broken([GROWTH, SHRINKING], (0, 4, 5), **life(2 * ERA_US + 1))
         self.assertEqual(late, ["report-signature"])
 
+    def test_a_leaver_that_has_not_reported_drops_out_of_an_open_block(self) -> None:
+        reports = [each for each in reports_with(4, 5) if each["validator"] not in (1, 2)]
+        for closed_us, is_right in ((2 * ERA_US, False), (2 * ERA_US + 1, True)):
+            moments = life(ERA_US + 1) | {"closed_us": closed_us}
+            found = broken([GROWTH, SHRINKING], (0, 4, 5), reports=reports, **moments)
+            self.assertEqual(not found, is_right, found)
+
     def test_only_those_with_seats_can_make_an_outage(self) -> None:
         seatings = [(-inf, frozenset(range(4))), (10, frozenset(range(6)))]
         seatings += [(20, frozenset(range(1, 6))), (30, frozenset([0, 1, 3, 4, 5]))]

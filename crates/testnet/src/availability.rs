@@ -35,7 +35,7 @@ impl<'a> Availability<'a> {
         self
     }
 
-    fn seated_at(&self, time_s: f64) -> &Seated {
+    pub fn seated_at(&self, time_s: f64) -> &Seated {
         let begun = self.seatings.iter().rfind(|(from_s, _)| *from_s <= time_s);
         &begun.unwrap_or(&self.seatings[0]).1
     }

@@ -29,11 +29,7 @@ fn flaw(rules: &Rules, verdict: &Verdict) -> Option<String> {
 
 pub fn strays(records: &Records) -> Vec<String> {
     let breach = |verdict: &Verdict| {
-        Some(about(
-            verdict.shard,
-            verdict.slot,
-            flaw(&records.rules_at(verdict.logged_us), verdict)?,
-        ))
+        Some(about(verdict.shard, verdict.slot, flaw(&records.rules_of(verdict), verdict)?))
     };
     records.verdicts.iter().filter_map(breach).collect()
 }

@@ -2,16 +2,13 @@
 
 use super::is_lie;
 use crate::{
+    availability::Availability,
     plan::Truth,
     records::{Records, Seated},
     scenario::{Event, Kind},
 };
 use lattice_protocol::ValidatorId;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// Of executions gone wrong.
 const BROKEN_SHARE: f64 = 0.5;
@@ -19,9 +16,8 @@ const BROKEN_SHARE: f64 = 0.5;
 /// A time, and validators in order.
 type Span = (Range<f64>, Vec<ValidatorId>);
 
-pub struct Faulty {
-    /// When each seat that was added got its first operator.
-    added_s: BTreeMap<ValidatorId, f64>,
+pub struct Faulty<'a> {
+    availability: Availability<'a>,
     /// Each span with a quorum, and who was up and connected in it.
     present: Vec<Span>,
     /// A group lies while its event is on, and a backer while the block that it lied for is open.
@@ -40,8 +36,8 @@ fn disables(event: &Event) -> bool {
     }
 }
 
-impl Faulty {
-    pub fn of(records: &Records) -> Self {
+impl<'a> Faulty<'a> {
+    pub fn of(records: &'a Records) -> Self {
         let (plan, end_s) = (&records.plan, records.measurements.end_s);
         let availability = records.availability();
         let present = availability.steady_spans(end_s).into_iter().filter_map(|span| {
@@ -60,21 +56,17 @@ impl Faulty {
             let lies = verdict?.reports.iter().filter(|report| is_lie(plan, block, report));
             Some((records.life(record), lies.map(|lie| lie.validator).collect()))
         });
-        let (first, mut added_s) = (Seated::at_first(plan), BTreeMap::new());
-        for (from_s, seated) in records.reseatings().iter().rev() {
-            added_s.extend(seated.0.difference(&first.0).map(|&seat| (seat, *from_s)));
-        }
-        Self { added_s, present: present.collect(), liars: groups.chain(backers).collect() }
+        Self { present: present.collect(), liars: groups.chain(backers).collect(), availability }
     }
 
-    /// The most of a block's judges that were faulty at once in its life. One that has left its seat
-    /// is missing. Time without a quorum is left out, since it may delay a verdict but not change it.
+    /// The most of a block's judges that were faulty at once in its life. Time without a quorum is
+    /// left out, since it may delay a verdict but not change it.
     pub fn most_during(&self, judges: &Seated, life: &Range<f64>) -> usize {
         let liars: BTreeSet<_> = during(&self.liars, life).flat_map(|(_, liars)| liars).collect();
         let faulty = |(span, up): &Span| {
-            // The block may have been sent before the handover, and logged after it.
-            let is_due = |id| self.added_s.get(id).is_none_or(|&added_s| added_s <= span.start);
-            let is_missing = |id| up.binary_search(id).is_err() && is_due(id);
+            // A newcomer owes nothing before its handover, and a leaver nothing after it.
+            let seated = &self.availability.seated_at(span.start).0;
+            let is_missing = |id| up.binary_search(id).is_err() && seated.contains(id);
             judges.0.iter().filter(|&id| liars.contains(id) || is_missing(id)).count()
         };
         during(&self.present, life).map(faulty).max().unwrap_or(0)

@@ -42,7 +42,7 @@ pub fn slashed_though_close(records: &Records) -> Vec<String> {
     };
     let mut breaches = Vec::new();
     for verdict in &records.verdicts {
-        let rules = &records.rules_at(verdict.logged_us);
+        let rules = &records.rules_of(verdict);
         for own in verdict.slashed.iter().filter_map(|&slashed| report_of(verdict, slashed)) {
             let close = verdict.reports.iter().filter(|other| are_close(rules, own, other)).count();
             if close >= rules.quorum() {
@@ -67,7 +67,7 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
         None => records.verdicts.iter().any(|verdict| verdict.reason.is_some()),
     };
     let flaw = |verdict: &Verdict| {
-        let rules = &records.rules_at(verdict.logged_us);
+        let rules = &records.rules_of(verdict);
         let quorum = rules.quorum();
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
         let reports = || verdict.reports.iter();

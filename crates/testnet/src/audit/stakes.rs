@@ -24,7 +24,7 @@ pub fn miscounted_losses(records: &Records) -> Vec<String> {
                 continue;
             }
         };
-        let rules = records.rules_at(verdict.logged_us);
+        let rules = records.rules_of(verdict);
         for &Penalty { validator, side, lost } in verdict.penalties.iter().flatten() {
             let Some(stake) = stakes.get_mut(usize::from(validator)) else { continue };
             // The records do not say which of two operators made the report.

@@ -2,7 +2,7 @@
 
 use super::{EraEnd, Records};
 use crate::plan::Plan;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Rules, ValidatorId, Verdict};
 use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,9 +30,34 @@ impl Seated {
 }
 
 impl Records {
-    /// Those who judge a block that was logged at this log time.
     pub fn seated_at(&self, logged_us: u64) -> Seated {
         self.eras_before(logged_us).iter().fold(Seated::at_first(&self.plan), Seated::after)
+    }
+
+    /// The seats when its block was logged, less those that were vacated without a report.
+    pub fn judges_of(&self, verdict: &Verdict) -> Seated {
+        let mut judges = self.seated_at(verdict.logged_us);
+        let meanwhile = self
+            .eras_before(verdict.closed_us)
+            .iter()
+            .filter(|era| era.time_us >= verdict.logged_us);
+        for &(seat, is_added) in meanwhile.flat_map(|era| &era.seats) {
+            if !is_added && verdict.reports.iter().all(|report| report.validator != seat) {
+                judges.0.remove(&seat);
+            }
+        }
+        judges
+    }
+
+    pub fn rules_of(&self, verdict: &Verdict) -> Rules {
+        let rules = self.rules_at(verdict.logged_us);
+        let [first, last] =
+            [verdict.logged_us, verdict.closed_us].map(|us| self.eras_before(us).len());
+        if first == last {
+            rules
+        } else {
+            Rules { validators: self.judges_of(verdict).0.len() as u16, ..rules }
+        }
     }
 
     /// By era.

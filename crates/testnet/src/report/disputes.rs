@@ -54,7 +54,7 @@ pub fn list(records: &Records) -> Markup {
         @for (index, &(_, block, verdict)) in disputes.iter().take(MOST_SHOWN).enumerate() {
             details open[index == 0] {
                 summary { (heading(block, verdict)) }
-                (Dispute::new(&records.rules_at(verdict.logged_us), verdict, |validator| html! { "#" (validator) }))
+                (Dispute::new(&records.rules_of(verdict), verdict, |validator| html! { "#" (validator) }))
             }
         }
         @if disputes.len() > MOST_SHOWN {

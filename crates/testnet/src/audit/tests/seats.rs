@@ -88,6 +88,16 @@ fn a_dispute_needs_a_quorum_of_the_set_in_which_it_was_logged() {
 }
 
 #[test]
+fn a_leaver_drops_out_of_an_open_block_unless_it_has_reported() {
+    let mut records = GROWTH.clone();
+    let mut verdict = dispute_among(&mut records, 10).clone();
+    let shrinking = GROWTH.measurements.eras.iter().find(|era| era.unseats(0)).unwrap();
+    verdict.reports = vec![Evidence { validator: 0, ..verdict.reports[0] }];
+    let judges = |closed_us| GROWTH.rules_of(&Verdict { closed_us, ..verdict.clone() }).validators;
+    assert_eq!([shrinking.time_us, shrinking.time_us + 1].map(judges), [10, 8]);
+}
+
+#[test]
 fn seats_come_and_go_only_as_asked_and_in_steps() {
     let ending_with = |seats: &[_]| {
         let era = EraEnd { seats: seats.to_vec(), ..EraEnd::new(6400, u64::MAX, &[]) };
