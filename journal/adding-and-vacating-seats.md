@@ -1,8 +1,7 @@
-# Adding and vacating seats: the design
+# Adding and vacating seats
 
-This is argued, and not built. Only the type `Seats` and its use in the protocol, the ledger and the API are in the code.
-
-**The problem.** A network can never gain a validator, or drop a seat whose operator has vanished. One number, `rules.validators`, served as both the head count and the range of ids.
+**The problem.** A network could never gain a validator, or drop a seat whose operator had vanished. One number, `rules.validators`, served as both the head count and the range of ids.
+The rules that came of this are G6, G8, G11 and G12 in [the docs](../docs/changes.md#the-rules-of-motions).
 
 ## Which number keeps the name
 
@@ -10,57 +9,80 @@ This is argued, and not built. Only the type `Seats` and its use in the protocol
 |---|---|
 | Renumber the seats at each change | Ids are in signed reports, verdicts, signing records and links |
 | `rules.validators` is the space of ids | Every use of `q` and `f` is then silently wrong until it is found, in the verdict rule and in clients too |
-| `rules.validators` stays `n`, and `Seats` has the ids | Chosen. Thresholds stay right wherever rules are at hand, and an open block already keeps its rules. A range that is missed leaves a validator out, which costs time and not safety |
+| `rules.validators` stays `n`, and the type `Seats` has the ids | Chosen. A range that is missed leaves a validator out, which costs time and not safety |
 
-An order is now drawn from `Seats`, and carries it. A test holds an order with vacancies equal to that of the occupied seats alone, so the sampling bound depends only on `n`.
-The golden log's verdicts did not move.
+The guess about missed ranges was too kind. The wait for stragglers counted over the whole roster, so after growth it expected more reports than the block's set could give, and the ledger panicked on an underflow.
+The property test found that with its first seed, and so did the first scenario.
 
 ## The encoding
 
-| Change | Its bytes | Meaning |
-|---|---|---|
-| `add-seat` | `u8(8), u16(validator), keys, possession, u32(length), address` | The next id or a vacant one, as with shards. It needs an arrival, and makes a novice |
-| `vacate-seat` | `u8(9), u16(validator)` | The operator becomes a leaver |
+`add-seat` and `vacate-seat` are new kinds of change, so released verifiers stop at them. As extensions they would be passed over, and after 4 grew to 10, three old keys would still be a quorum to those verifiers.
 
-Both are new kinds, so released verifiers stop at them, as they were [seen to](changing-shards-and-stakes.md) at a new shard. As extensions they would misjudge: after 4 grew to 10, three old keys would still be a quorum to them.
-A verifier keeps the set, demands `ceil(2n/3)` of it, and refuses a signer outside it. Ids are used again, since bitmaps end at 2,000, and a stake's revision and `since_us` already tell a seat's operators apart.
-A change of the rules leaves `n` as it finds it, as it does `shards`. `rules_at` must then fold all changes, and the stored `Seating` must gain the set and still read its old form.
+A committee lists a placeholder in each vacant seat. So the stored committee keeps its released form, and a leaver's node sees what it sees when its seat is given away.
+The placeholder's keys are all ones. Zeros are a point of small order in Ed25519 and X25519, for which anyone can sign, and the leaver's own keys would go on working wherever a check of the set was forgotten.
+
+## From 600 to 900
+
+| Option | Verdict |
+|---|---|
+| Motions of 300 changes | A new identity takes 1 ms to check, so any liar could cost every node 0.3 s a height. One newcomer who never arrived would hold up all |
+| 16 changes, and new seats take the next number, as shards do | Each of 19 motions would wait for the one before |
+| 16 changes, any free number, any number of motions at a handover | Chosen. 19 × 400 approvals at 128 a height are 60 heights |
+
+That needed one more change. A motion was approved for as long as its approvals were a quorum, so the first handover of a growth would have undone the others' approval. The ledger now notes the height of the approval.
+The reverse case needs a recount: after a shrinking, a motion can have a quorum and no one left to give it a further approval.
 
 ## How fast the set may change
 
-Each era's certificates count only under its own keys, and the old era is final before the new one signs. So agreement needs no overlap between the sets. What needs one is the history:
-someone in the new set must hold what the old one made final. Let `n`, `q` and `f` be the old set's, and primed ones the new set's.
+Each era's certificates count only under its own keys, and the old era is final before the new one signs. So agreement needs no overlap between the sets. The history does.
 
-1. **At most `f` operators leave at one handover,** vacated or replaced. The last header has `q` signers, so `2q − n` of them stay, which is one more than P2 lets lie.
-2. **At most `f′` of the new set are novices,** counting the motions that have passed. That is G8 with the new `f`, so `q′` seats hold the history, and no quorum is of newcomers alone.
-
-The second lets a set grow by half at a step, each after the last newcomers have fetched the history: 4, 6, 9, 10, and 600 to 900 in one. The first lets it shrink by a third: 10, 7, 5.
-A vacating lowers `f′`, so it must wait for novices too. It has no arrival to hold back, so a motion needs a state of "approved, and waiting for room". The first rule puts a motion off to the next handover.
+1. At most `f` operators leave at one handover. The last header has `q` signers, so `2q − n` of them stay, which is one more than P2 lets lie.
+2. At most `f` of the new set are novices, so a quorum of it holds the history.
 
 Neither keeps the liars under a third: vacating `f` honest seats beside `f` liars gives them half. No rule can know who is honest, and a quorum has consented.
-The ledger does know who is heard. A motion should also wait unless `q′` of the new set have approved it or have arrived, or vacating the living could halt the log for good. Among 10 with 3 dead, vacating 3 others would leave 4 of 7.
+
+The ledger does know who is heard. Among 10 with 3 dead, vacating 3 others would leave 4 of 7, and halt the log for good.
+
+| Guard | Verdict |
+|---|---|
+| A quorum of those who stay must have approved | The first design. An approval can be 30 days old |
+| Check when it passes, and put off its handover if need be | Motions that have passed keep their order and cannot be withdrawn. A stuck one would block the very motion that replaces the dead |
+| It stays open, and passes in the height before its handover | Chosen. There is one check, on fresh skip lists, and withdrawal and expiry work as for any open motion |
+
+A validator that dies in the last seconds before the handover is not yet absent. The log then waits for it, as it would had it died just after.
 
 ## Which set judges an open block
 
 | Option | Verdict |
 |---|---|
-| The new set, with a new order | Votes are already public, so it gives liars a second try at the sample, and P1's "two-thirds of all" changes in mid-dispute |
+| The new set, with a new order | Votes are public by then, so liars get a second try at the sample. After a growth by half, the dispute would wait for newcomers who are still catching up |
 | Hold the handover until no block is open | The door would shut for up to a minute, and one objector could keep it shut |
-| The set in which it was logged | Chosen. Its order, margins and `q` stay, and a verifier already finds its rules by `logged_us` |
+| Log new blocks without the leavers, and hand over once the older ones have closed | No handover would tell a verifier which blocks those are |
+| The set of its logging, with leavers counted as missing | Built first, and dropped. Its code is in [a patch](adding-and-vacating-seats-missing.patch) |
+| The set of its logging, less the leavers who have not reported | Chosen |
 
-That set loses its leavers, whose keys no longer count. By the first rule `q` remain, but that leaves no room for any that are down, and two handovers within a block's life would leave too few. P3 would then reject a good block.
-So a handover that vacates seats is put off by 64 heights while an open dispute has fewer than `q` who have reported, or who stay and have been heard lately. The same count for an undisputed block, which may yet be objected to,
-must hold at once for all new blocks, so it becomes a condition of passing: `q` of the old set stay and have approved. Only one such handover may lie within an open block's life. A seat that is added has no say in older blocks, even if its id was in their set.
+The fourth held a handover back while any open block needed the leavers for its quorum, and packed only `f ÷ 2` leavers into one. It passed the property test, which asked only whether enough seats remained.
+The fault simulation broke it in 2 of its first 30 seeds. In seed 40000013, 3 of 10 died 5 s before three seats were vacated, which left a dispute 6 reports of the 7 that it needed. In 40000005 an undisputed block was still open after 84 s.
+A quorum of every set was up all along. No check before a handover can prevent that, since the failure may come just after it.
+
+So a leaver without a report now drops out, and the block's `n` falls. A leaver with a report stays in, so it can be slashed, and the reports never outnumber `n`, which R2 needs.
+The set is then all who stay and `r` who have reported, and `q(n + r) ≤ q(n) + r`: any quorum of those who stay closes the block. P1 holds for the first set too, since a quorum of it and a quorum of the last set's reports must meet.
+This deleted the counting for each block. A verifier finds `n` from the handovers between `logged_us` and `closed_us`, so verdicts did not change their form.
+
+It is sound only if those who stay are a set that a quorum chose. Swap 3 of 10 at one handover, and 3 liars would be over a third of the 7 who judge the open blocks.
+So one motion cannot both add and vacate, and a vacating waits for the blocks from before the last growth. Giving a seat to a new operator still does both at once, because that operator takes over the seat's say.
+
+Two costs remain. The order keeps its leavers as silent places, so a block that is open across a large vacating may need its tie, which takes up to 12 s.
+And a block from before a growth needs a quorum of its own set: if 2 of the first 4 fail just after growth to 6, the log goes on, and that block waits for them.
 
 ## Limits on the rules
 
-`backers + checkers ≤ n` and `backers ≤ 2q − n` must hold after each motion, so one that shrinks may have to change the rules too. An open motion that no longer fits when another passes is dropped.
-Growth is the subtler case. Among 4 validators a margin of 3 is beyond the liars, and among 100 the same rules give a margin of 7, which a third reaches about once in a hundred.
-So a motion that adds seats must leave B5's margin over `f`, or at the default's 35 or more (37 above 1,000 validators).
+Among 4 validators a margin of 3 is beyond the liars. Among 100 the same rules give a margin of 7, which a third reaches about once in a hundred.
+And `backers ≤ 2q − n` is not monotonic: it allows 3 backers among 5, and 2 among 6. So every change of size is checked, in both directions.
 
-Skip lists are 80 heights old when they are used, and their weights follow from `n` and `f`. They must be made anew for the new set at the handover: vacated names dropped, and the list cut to `f′`. The bench is trimmed to `f′` likewise.
+A size must keep each limit that held before it, and need not meet the others, since `lattice genesis` and earlier releases let networks begin outside them.
+Open motions are checked again whenever the coming size or rules change, or weak rules that were written for 20 validators could pass among 100. `propose` works out the nearest rules that fit.
 
-## What is left to move
+## Those who leave
 
-Admission must ask the block's own set. The roster and the ratios must grow with the ids, and the waits in `closing.rs` and `class.rs` must leave out the vacant.
-Links, tallies, the courier and the planner must resize at a handover, and a node must start on a seat that its genesis file lacks, with its label and its signing record.
+The first design blanked a vacated seat. Then no proof would have shown a leaver's last stake, which is what its chain must refund. A vacant seat now keeps the stake and the counts, and slashes for open reports still reach them.

@@ -238,6 +238,11 @@ impl Play<'_> {
         assert!(
             changes.iter().all(|it| it.vacated().is_none()) || self.cases.values().all(is_whole)
         );
+        for (open, dispute) in ledger.disputes() {
+            let has_quorum =
+                open.evidence.len() >= quorum(self.cases[&open.reference].judges.len());
+            assert_eq!(dispute.quorum_us.is_some(), has_quorum);
+        }
         let header = Header { time_us: ledger.now_us(), ..Header::default() };
         let (view, parent_view, signers, signature, stakes, state) = <_>::default();
         let certificate = Certificate { signers, signature };
