@@ -57,7 +57,7 @@ impl Inquiry {
                 nonce: self.rng.next_u64(),
                 era: committee.era(),
                 horizon: Horizon { at: now, view: notarized.max(committee.first_view()) },
-                silent: (0..validators).filter(|&peer| peer != self.me).collect(),
+                silent: committee.seats().ids().filter(|&peer| peer != self.me).collect(),
                 unasked: Vec::new(),
             });
             question.unasked = question.silent.iter().copied().collect();
@@ -87,7 +87,7 @@ impl Inquiry {
     /// A quorum is locked on every final batch, and shares an honest node with those who answered.
     pub fn conclude(&mut self, committee: &Committee) -> Option<Horizon> {
         let is_answered = |question: &mut Question| {
-            question.era == committee.era() && question.silent.len() <= committee.rules().faulty()
+            question.era == committee.era() && question.silent.len() <= committee.seats().faulty()
         };
         self.question.take_if(is_answered).map(|question| question.horizon)
     }

@@ -1,7 +1,7 @@
 //! How the history outlasts those who held the seats (`docs/network.md`, "Leavers").
 //!
-//! A node that can no longer link with the validators, above all one whose seat has gone to another
-//! operator, *offers* them its history. They fetch from it what no validator gives, and answer each
+//! A node that can no longer link with the validators, above all one whose seat was vacated or given
+//! away, *offers* them its history. They fetch from it what no validator gives, and answer each
 //! offer with a signed *confirmation*, from which a leaver learns when it is no longer needed.
 
 use crate::{
@@ -12,8 +12,8 @@ use crate::{
     timers::{OFFER_KEPT_FOR, OFFERS_APART, TICK},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, HexBytes, Secret, Signed, Statement, ValidatorId, is_signed_by,
-    merkle::Frontier,
+    Change, Committee, Digest, HexBytes, Seats, Secret, Signed, Statement, ValidatorId,
+    is_signed_by, merkle::Frontier,
 };
 use lattice_store::StoredSuccession;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -87,7 +87,7 @@ impl Statement for Confirmation {
     }
 }
 
-/// Whether a node whose seat has gone to another operator is still needed.
+/// Whether a node whose seat was vacated, or has gone to another operator, is still needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Departure {
     /// The seated validators that have signed that they hold all of this node's history.
@@ -105,7 +105,7 @@ impl Departure {
 impl fmt::Display for Departure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { holders, needed } = self;
-        write!(f, "this node's seat has gone to another operator, and ")?;
+        write!(f, "this node no longer has a seat, and ")?;
         if self.is_safe() {
             return write!(
                 f,
@@ -170,10 +170,12 @@ impl Leavers {
     pub fn draw_old_addresses(&mut self, known: &StoredSuccession) -> Vec<(ValidatorId, String)> {
         let era = self.rng.random_range(0..known.current().era().max(1));
         let handover = known.handovers(era..era + 1).find_map(Result::ok);
-        let moves = handover.iter().flat_map(|it| &it.changes).filter_map(Change::new_address);
-        let Some((seat, address)) = moves.choose(&mut self.rng) else { return Vec::new() };
+        let moved = |change: &&Change| change.new_address().is_some() || change.unseats().is_some();
+        let change = handover.iter().flat_map(|it| &it.changes).filter(moved).choose(&mut self.rng);
+        let Some(seat) = change.and_then(Change::validator) else { return Vec::new() };
+        let named = change.and_then(Change::new_address).map(|(_, address)| address);
         let is_old = |old: &&str| known.current().addresses(seat).all(|it| it != *old);
-        let addresses = known.first().addresses(seat).chain([address]).filter(is_old);
+        let addresses = known.first().addresses(seat).chain(named).filter(is_old);
         addresses.map(|address| (seat, address.into())).collect()
     }
 }
@@ -205,7 +207,7 @@ impl Bequest {
         let committee = known.current();
         if self.extent.era != committee.era() {
             self.has_left = has_left(known, me, key);
-            self.holders.retain(|&seat, key| *key == key_of(committee, seat));
+            self.holders.retain(|&seat, key| Some(*key) == key_of(committee, seat));
         }
         let root = verdicts.root();
         if self.extent.root != root {
@@ -216,10 +218,11 @@ impl Bequest {
     }
 
     /// The seat to notify now, if it is time for that.
-    pub fn next_to_notify(&mut self, validators: u16, now: Instant) -> Option<ValidatorId> {
+    pub fn next_to_notify(&mut self, seats: &Seats, now: Instant) -> Option<ValidatorId> {
         let (last, _) = Some(self.turn).filter(|&(_, due)| now >= due)?;
-        let gap = TICK.max(OFFERS_APART / validators.into()) - TICK / 2;
-        self.turn = ((last + 1) % validators, now + gap);
+        let gap = TICK.max(OFFERS_APART / seats.count() as u32) - TICK / 2;
+        let next = seats.ids().find(|&seat| seat > last);
+        self.turn = (next.unwrap_or(seats.at_rank(0)), now + gap);
         Some(self.turn.0)
     }
 
@@ -230,32 +233,34 @@ impl Bequest {
     pub fn note(&mut self, confirmation: &Signed<Confirmation>, committee: &Committee) {
         let Confirmation { validator, extent, is_held } = confirmation.message;
         let is_news = extent == self.extent && is_held != self.holders.contains_key(&validator);
-        if is_news && committee.verify_statement(validator, confirmation).is_ok() {
+        if let Some(key) = key_of(committee, validator).filter(|_| is_news)
+            && committee.verify_statement(validator, confirmation).is_ok()
+        {
             match is_held {
-                true => self.holders.insert(validator, key_of(committee, validator)),
+                true => self.holders.insert(validator, key),
                 false => self.holders.remove(&validator),
             };
         }
     }
 
-    /// `None` unless the seat is another operator's. Of a quorum, over a third are honest.
+    /// `None` unless the seat is vacant or another operator's. Of a quorum, over a third are honest.
     pub fn departure(&self, committee: &Committee) -> Option<Departure> {
-        let (holders, needed) = (self.holders.len() as u64, committee.rules().quorum() as u64);
+        let (holders, needed) = (self.holders.len() as u64, committee.seats().quorum() as u64);
         self.has_left.then_some(Departure { holders, needed })
     }
 }
 
-fn key_of(committee: &Committee, seat: ValidatorId) -> HexBytes<32> {
-    committee.genesis().validators[usize::from(seat)].identity.signing_key
+fn key_of(committee: &Committee, seat: ValidatorId) -> Option<HexBytes<32>> {
+    committee.member(seat).map(|member| member.identity.signing_key)
 }
 
-/// Whether the seat was given away after `key` had it, and not only rotated.
+/// Whether the seat was vacated or given away after `key` had it, and not only rotated.
 fn has_left(known: &StoredSuccession, me: ValidatorId, key: HexBytes<32>) -> bool {
     let handovers = known.new_keys(me, usize::MAX).unwrap_or_default();
     let changes = handovers.iter().flat_map(|it| &it.changes).rev();
     let is_ours = |it: &Change| it.new_identity().is_some_and(|(_, new)| new.signing_key == key);
     let mut later = changes.filter(|it| it.validator() == Some(me)).take_while(|it| !is_ours(it));
-    later.any(Change::gives_a_seat)
+    !known.current().seats().contains(me) || later.any(Change::gives_a_seat)
 }
 
 #[cfg(test)]

@@ -53,5 +53,5 @@ pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::{Outdated, THIS_RELEASE};
 pub use roster_state::RosterState;
-pub use seat::{Keyring, find_seat, stored_succession};
+pub use seat::{FoundSeat, Keyring, find_seat, stored_succession};
 pub use wait::Wait;

@@ -4,15 +4,17 @@
 //! never to where the call came from. It answers with its signed arrival, which goes into the log.
 //! It first fetches the handovers, so the seat does not stand empty for longer as a network ages.
 //!
-//! It answers only once `f + 1` validators have welcomed it. One of any quorum is among them, so the
-//! seat was not its own before, and it cannot have forgotten a vote. Its record says so first, since
-//! no one welcomes it again once it has arrived.
+//! It answers only once `f + 1` validators of the latest era have welcomed it. One of any quorum is
+//! among them, so the seat was not its own before, and it cannot have forgotten a vote. Its record
+//! says so first, since it may be down from then until the handover. If it runs on from those
+//! welcomes, it is as good as a node that has never been stopped (`docs/recovery.md`, rule S2).
 
 use crate::courier::Courier;
-use lattice_ledger::Ledger;
+use lattice_ledger::{Ledger, OpenMotion};
 use lattice_link::{MESSAGES_VERSION, Socket};
-use lattice_ordering::Answers;
-use lattice_protocol::{Arrival, Digest, HexBytes, Petition, Rules, Secret, Signed, ValidatorId};
+use lattice_protocol::{
+    Arrival, Change, Digest, HexBytes, Motion, Petition, Seats, Secret, Signed, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
@@ -26,7 +28,7 @@ const MARK: [u8; 5] = {
 /// Anyone can send them, and each may cost the check of a signature.
 pub const MOST_NOTES: usize = 32;
 /// Once it has been welcomed, a newcomer calls all validators in so many turns.
-const TURNS_FOR_ALL: u16 = 32;
+const TURNS_FOR_ALL: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub enum Note {
@@ -41,6 +43,7 @@ pub enum Note {
         era: u64,
         nonce: Digest,
         arrival: Arrival,
+        has_arrived: bool,
     },
     Arrived(Signed<Arrival>),
 }
@@ -74,9 +77,12 @@ impl Note {
                 None
             }
             Self::Call { key, nonce, .. } => {
-                let (arrival, address) =
-                    ledger.awaited_operators().find(|(awaited, _)| awaited.signing_key == key)?;
-                let welcome = Self::Welcome { from: me, era: courier.era(), nonce, arrival };
+                let arrived = arrival_in(ledger, key);
+                let awaited = || ledger.awaited_operators().find(|(it, _)| it.signing_key == key);
+                let ((arrival, address), has_arrived) =
+                    (arrived.or_else(awaited)?, arrived.is_some());
+                let welcome =
+                    Self::Welcome { from: me, era: courier.era(), nonce, arrival, has_arrived };
                 socket.send_to(arrival.validator, address, &welcome.datagram());
                 None
             }
@@ -87,34 +93,39 @@ impl Note {
     }
 }
 
+/// With its address, if the log has this key's arrival and its motion is not in force yet.
+fn arrival_in(ledger: &Ledger, key: HexBytes<32>) -> Option<(Arrival, &str)> {
+    let seat_in = |motion: &Motion| {
+        let mut new = motion.changes.iter().filter_map(Change::new_identity);
+        new.find(|(_, identity)| identity.signing_key == key).map(|(seat, _)| seat)
+    };
+    let has_it =
+        |open: &&OpenMotion| seat_in(&open.motion).is_some_and(|it| open.arrived.contains(it));
+    let open = ledger.open_motions().filter(has_it).map(|open| &open.motion);
+    let passed = ledger.scheduled().iter().map(|passed| &passed.motion);
+    let motion = open.chain(passed).find(|motion| seat_in(motion).is_some())?;
+    motion.arrivals().find(|(arrival, _)| arrival.signing_key == key)
+}
+
 pub struct Newcomer<'a> {
     secret: &'a Secret,
     network: Digest,
-    validators: u16,
-    called: ValidatorId,
+    calls_made: usize,
     seed: Digest,
-    /// The seat to which each has last welcomed it.
-    welcomes: BTreeMap<ValidatorId, ValidatorId>,
-    welcomers_needed: usize,
+    /// The era in which each has last welcomed it, and to which seat.
+    welcomes: BTreeMap<ValidatorId, (u64, ValidatorId)>,
+    awaited_in: Option<ValidatorId>,
+    /// By the last welcome.
+    has_arrived: bool,
     /// The seat for which its files have been found fit, and its record has been begun.
     pub ready_for: Option<ValidatorId>,
 }
 
 impl<'a> Newcomer<'a> {
-    /// `seed` is secret, and new with each signing record.
-    pub fn new(secret: &'a Secret, network: Digest, rules: &Rules, seed: Digest) -> Self {
-        let (validators, welcomers_needed) = (rules.validators, Answers::intact_needed(rules));
-        let welcomes = BTreeMap::new();
-        Self {
-            secret,
-            network,
-            validators,
-            called: 0,
-            seed,
-            welcomes,
-            welcomers_needed,
-            ready_for: None,
-        }
+    /// `seed` is secret, and new with each run.
+    pub fn new(secret: &'a Secret, network: Digest, seed: Digest) -> Self {
+        let (calls_made, welcomes, awaited_in, has_arrived, ready_for) = <_>::default();
+        Self { secret, network, calls_made, seed, welcomes, awaited_in, has_arrived, ready_for }
     }
 
     /// Keeps strangers from sending a welcome, and one validator from sending another's.
@@ -124,20 +135,27 @@ impl<'a> Newcomer<'a> {
 
     /// Once there is one, its key is known to have had no seat when it started.
     pub fn awaited_in(&self) -> Option<ValidatorId> {
-        let mut counts = BTreeMap::<ValidatorId, usize>::new();
-        self.welcomes.values().for_each(|&seat| *counts.entry(seat).or_default() += 1);
-        let (seat, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
-        (count >= self.welcomers_needed).then_some(seat)
+        self.awaited_in
+    }
+
+    /// `seats` are those of `era`. The few of an earlier and smaller set could all be lying by now.
+    fn count_welcomes(&mut self, (era, seats): (u64, &Seats), seat: ValidatorId) {
+        let has_welcomed = |from: &ValidatorId| self.welcomes.get(from) == Some(&(era, seat));
+        if seats.ids().filter(has_welcomed).count() > seats.faulty() {
+            self.awaited_in = Some(seat);
+        }
     }
 
     pub fn call_next(&mut self, courier: &Courier, socket: &mut dyn Socket) {
-        let is_expected = !self.welcomes.is_empty();
-        for _ in 0..if is_expected { self.validators.div_ceil(TURNS_FOR_ALL) } else { 1 } {
-            self.called = (self.called + 1) % self.validators;
-            let (key, history) =
-                (self.secret.signing_key(), *courier.succession().first().history());
-            let call = Note::Call { key, history, nonce: self.nonce(self.called) };
-            call.post(self.called, courier, socket);
+        let is_done = self.has_arrived && self.awaited_in.is_some();
+        let is_expected = !self.welcomes.is_empty() && !is_done;
+        let committee = courier.succession().current();
+        let (key, history) = (self.secret.signing_key(), *committee.history());
+        for _ in 0..if is_expected { committee.seats().count().div_ceil(TURNS_FOR_ALL) } else { 1 }
+        {
+            self.calls_made += 1;
+            let seat = committee.seats().at_rank(self.calls_made);
+            Note::Call { key, history, nonce: self.nonce(seat) }.post(seat, courier, socket);
         }
     }
 
@@ -149,14 +167,16 @@ impl<'a> Newcomer<'a> {
         now: Instant,
         socket: &mut dyn Socket,
     ) {
-        if let Some(Note::Welcome { from, era, nonce, arrival }) = Note::read(datagram)
-            && from < self.validators
+        if let Some(Note::Welcome { from, era, nonce, arrival, has_arrived }) = Note::read(datagram)
             && nonce == self.nonce(from)
         {
-            self.welcomes.insert(from, arrival.validator);
+            self.welcomes.insert(from, (era, arrival.validator));
+            let latest = (courier.era(), courier.succession().current().seats());
+            self.count_welcomes(latest, arrival.validator);
+            self.has_arrived = has_arrived;
             if era > courier.era() {
                 courier.call(from, now, socket);
-            } else if self.ready_for == Some(arrival.validator) {
+            } else if !has_arrived && self.ready_for == Some(arrival.validator) {
                 let arrived = Note::Arrived(self.secret.sign(&self.network, arrival));
                 arrived.post(from, courier, socket);
             }
@@ -167,6 +187,22 @@ impl<'a> Newcomer<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_over_a_third_of_the_latest_set_can_say_that_a_key_is_new() {
+        let (secret, grown) = (Secret::test_newcomer(0, 0), Seats::full(11).without(3));
+        let mut newcomer = Newcomer::new(&secret, Digest::default(), Digest::default());
+        let mut awaited_after = |from, era| {
+            newcomer.welcomes.insert(from, (era, 3));
+            newcomer.count_welcomes((5, &grown), 3);
+            newcomer.awaited_in()
+        };
+        // Three founders, a leaver, and one that speaks of an era that has ended.
+        for (from, era) in [(0, 5), (1, 5), (2, 5), (3, 5), (4, 4)] {
+            assert_eq!(awaited_after(from, era), None);
+        }
+        assert_eq!(awaited_after(10, 5), Some(3));
+    }
 
     /// A newcomer that took its seat among nodes of another release could link to none of them.
     #[test]

@@ -57,16 +57,25 @@ pub fn stored_succession(
     Ok(StoredSuccession::open(genesis.clone(), disk)?)
 }
 
+#[derive(Debug)]
+pub struct FoundSeat {
+    pub succession: StoredSuccession,
+    /// For [`crate::Setup::is_new`].
+    pub is_new: bool,
+}
+
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them for
 /// [`crate::start`]. Meanwhile it serves those that it has, and signs its arrival if a motion awaits
-/// it. It returns at once if the genesis or the stored handovers have the key.
+/// it. It returns at once if the genesis or the stored handovers have the key. `seed` is random, and
+/// new at every start.
 pub async fn find_seat(
     genesis: &Arc<Committee>,
     secret: &Secret,
     disk: Arc<dyn Disk>,
     signing: Arc<dyn SigningDisk>,
     socket: &mut dyn Socket,
-) -> Result<StoredSuccession, NodeError> {
+    seed: [u8; 32],
+) -> Result<FoundSeat, NodeError> {
     let succession = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &*signing)?;
     if !succession.has_copy() {
         tracing::warn!(
@@ -76,8 +85,6 @@ pub async fn find_seat(
         );
     }
     let key = secret.signing_key();
-    // No one else can work this out, and a simulation repeats.
-    let seed = secret.beacon(genesis.id(), 0).seed().0;
     let mut courier = Courier::new(None, succession, seed, Instant::now());
     // Its key may be named only by handovers that it has lost, and its peers too.
     if courier.succession().seat_of(&key).is_none()
@@ -87,8 +94,7 @@ pub async fn find_seat(
         certificates.extend(lock_in(signing.clone(), genesis.history(), seat));
         courier.show_lock(&certificates, seat, || vec![secret.clone()]);
     }
-    let record_seed = Digest::of(&[&seed, &signing.id()]);
-    let mut newcomer = Newcomer::new(secret, *genesis.id(), genesis.rules(), record_seed);
+    let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));
     let mut next_call = Instant::now();
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
     loop {
@@ -96,10 +102,11 @@ pub async fn find_seat(
         if let Some(known) = courier.settled(now)?
             && let Some(me) = known.seat_of(&key)
         {
-            if newcomer.awaited_in().is_some() {
+            let is_new = newcomer.awaited_in().is_some();
+            if is_new {
                 begin_record(signing, genesis.history(), me)?;
             }
-            return Ok(known.clone());
+            return Ok(FoundSeat { succession: known.clone(), is_new });
         }
         if let Some(seat) = newcomer.awaited_in().filter(|&seat| newcomer.ready_for != Some(seat)) {
             prepare_for(seat, genesis, &*disk, &signing)?;

@@ -21,7 +21,7 @@ pub enum Wait {
         /// The signing record shows that this validator once held more than its folder does.
         is_folder_old: bool,
     },
-    /// The seat has had other keys since this era, and the node has not found them.
+    /// In this era the seat is vacant, or has keys that the node has not found.
     Key { era: u64 },
     /// The validator has been in a later era than the handovers in its folder lead to.
     Handovers { known: u64, reached: u64 },
@@ -83,8 +83,8 @@ impl fmt::Display for Wait {
             ),
             Self::Key { era } => write!(
                 f,
-                "in era {era} this seat has a key that the node does not hold: it was rotated, or \
-                 the seat went to another operator"
+                "in era {era} this seat has a key that the node does not hold, or none: it was \
+                 rotated, or the seat was vacated or went to another operator"
             ),
             Self::Handovers { known, reached } => write!(
                 f,

@@ -13,7 +13,7 @@ use lattice_protocol::{
     Change, Committee, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
-use shelf::Shelf;
+use shelf::{Shelf, rekeyed_by};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// How many handovers and changes may wait in memory, at under 1 kB each.
@@ -23,7 +23,7 @@ const UNSAVED_PARTS: usize = 4096;
 const UNLISTED_PARTS: usize = 256;
 const SCRUBBED_HANDOVERS: u64 = 8;
 
-/// What pages ask about every verdict. It grows only with changes of the rules.
+/// What pages ask about every verdict. It grows only with changes of the rules, and of their counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Milestones {
     /// Each new set of rules, with the log time of its handover.
@@ -215,9 +215,9 @@ impl StoredSuccession {
         })
     }
 
-    /// The latest `most` handovers that changed a seat's keys, oldest first.
+    /// The latest `most` handovers that changed a seat's keys or vacated it, oldest first.
     pub fn new_keys(&self, seat: ValidatorId, most: usize) -> Result<Vec<Handover>, StoreError> {
-        let is_its = |change: &Change| change.new_identity().is_some_and(|(at, _)| at == seat);
+        let is_its = |change: &Change| rekeyed_by(change) == Some(seat);
         let mut latest =
             Vec::from_iter(self.unlisted.iter().filter(|it| it.changes.iter().any(is_its)));
         latest.drain(..latest.len().saturating_sub(most));
@@ -245,9 +245,10 @@ impl StoredSuccession {
     }
 
     fn keep(&mut self, handover: Handover) {
+        let before = self.rules_at(u64::MAX);
+        let rules = Some(before.after(&handover.changes)).filter(|after| after != before);
         let (milestones, time_us) = (Arc::make_mut(&mut self.milestones), handover.header.time_us);
-        let rules = handover.changes.iter().filter_map(Change::new_rules).next_back();
-        milestones.rules.extend(rules.map(|rules| (time_us, rules.clone())));
+        milestones.rules.extend(rules.map(|rules| (time_us, rules)));
         let seats = handover.changes.iter().filter(|change| change.gives_a_seat());
         milestones.seated_us.extend(seats.filter_map(|seat| Some((seat.validator()?, time_us))));
         self.last = Some(Arc::new(handover.clone()));

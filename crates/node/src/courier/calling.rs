@@ -6,10 +6,10 @@ use super::{
 };
 use crate::{
     peer::Peer,
-    timers::{CALLS_APART, IDLE_CALLS_APART_EACH, SECOND},
+    timers::{CALLS_APART, IDLE_CALLS_APART_EACH, SECOND, TICK},
 };
 use lattice_link::Socket;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Arrival, ValidatorId};
 use rand::{RngExt, seq::IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
@@ -20,6 +20,8 @@ pub struct Calls {
     made: BTreeMap<Peer, Instant>,
     /// The last silent seat whose turn it was, and when.
     turn: Option<(ValidatorId, Instant)>,
+    /// The seats and addresses of the new operators that are to be called in this tick.
+    awaited: Vec<(ValidatorId, String)>,
 }
 
 impl Calls {
@@ -45,6 +47,23 @@ impl Courier {
         }
     }
 
+    /// A new operator knows only the genesis file's addresses, and all of their nodes may have left.
+    /// So it is called at the address that a quorum has approved, and asks the caller for handovers.
+    /// Call this on every tick. All validators together then call each about once a second.
+    pub fn expect_operators<'a>(&mut self, awaited: impl Iterator<Item = (Arrival, &'a str)>) {
+        let chance = TICK.as_secs_f64() / self.seats().count() as f64;
+        if self.era() > 0 && self.rng.random_bool(chance) {
+            self.calls.awaited.extend(awaited.map(|(it, address)| (it.validator, address.into())));
+        }
+    }
+
+    fn call_the_awaited(&mut self, socket: &mut dyn Socket) {
+        for (seat, address) in std::mem::take(&mut self.calls.awaited) {
+            let call = self.post().write_to_anyone(Content::Call(Call::default()));
+            socket.send_to(seat, &address, &call);
+        }
+    }
+
     /// Call it on every tick. A silent seat may be in an era in which this node has another address,
     /// so that only this node can make the two meet. They take turns: one a tick if it `is_urgent`.
     pub fn call_the_silent(
@@ -58,8 +77,9 @@ impl Courier {
         if let Some(supplier) = self.intake.expected(now) {
             self.call_if_due(supplier, now, socket);
         }
+        self.call_the_awaited(socket);
         let (validators, turn) = (self.seats().id_space() as u16, self.calls.turn);
-        let gap = SECOND.max(IDLE_CALLS_APART_EACH * validators.into());
+        let gap = SECOND.max(IDLE_CALLS_APART_EACH * self.seats().count() as u32);
         if !is_urgent && turn.is_some_and(|(_, at)| now - at < gap) {
             return;
         }

@@ -38,7 +38,7 @@ use crate::{
 };
 use lattice_execution::{Output, Worker};
 use lattice_link::{Link, Socket};
-use lattice_ordering::{Action, Delays, Overlay, Progress, Quorum, TERM_VIEWS};
+use lattice_ordering::{Action, Claim, Delays, Overlay, Progress, Quorum, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::{EraStatus, Network};
@@ -55,6 +55,8 @@ pub struct Setup {
     /// Any that the seat has had. If only a handover names it, call [`crate::find_seat`] first.
     pub secret: Secret,
     pub keyring: Option<Box<dyn Keyring>>,
+    /// [`crate::find_seat`] has learnt in this very process that the key had yet to get its seat.
+    pub is_new: bool,
     pub disk: Arc<dyn Disk>,
     /// Apart from `disk`, so that losing or restoring that leaves it as it is.
     pub signing: Arc<dyn SigningDisk>,
@@ -101,8 +103,19 @@ pub struct Node {
 
 /// Opens the disk and recovers from it. Call it inside a current-thread Tokio runtime.
 pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
-    let Setup { committee, secret, keyring, disk, signing, socket, tap, worker, outputs, seed } =
-        setup;
+    let Setup {
+        committee,
+        secret,
+        keyring,
+        is_new,
+        disk,
+        signing,
+        socket,
+        tap,
+        worker,
+        outputs,
+        seed,
+    } = setup;
     if committee.anchored_view() > 0 {
         // Before anything is written.
         check_history(&committee, disk.clone())?;
@@ -145,11 +158,16 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         record.raise(anchor.ballot.view, Some(anchor));
     }
     let committee = succession.current().clone();
-    let record = (record, claim);
+    // No disk can have gone back under a process that has run since before its key's first vote.
+    let is_whole = is_new && claim == Claim::Own;
+    let record = (record, if is_whole { Claim::Trusted } else { claim });
     let mut overlay =
         Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
     overlay.recall_marks(marks);
     overlay.recall_holds(holds);
+    if is_whole {
+        overlay.spare_hold();
+    }
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random(), now);
     let ledger = chain.settled().ledger.clone();
@@ -161,7 +179,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     let mut node = Node {
         seat: Seat { me, committee, ending: None, opening: 1, secret, keyring, lacks_key: false },
         network: Network::new(me, link, courier, socket, tap),
-        lane: Lane { worker, outputs, unsigned: Vec::new(), shown: Digest::default() },
+        lane: Lane { me, worker, outputs, unsigned: Vec::new(), shown: Digest::default() },
         clients: Clients {
             handle: handle.clone(),
             requests,
@@ -313,6 +331,7 @@ impl Node {
         let is_stranded = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         let era_status = if is_stranded { EraStatus::Stranded } else { EraStatus::Current };
         self.show_lock_if_unheard(now);
+        self.network.courier.expect_operators(self.chain.tip().ledger.awaited_operators());
         self.network.tick(era_status, now);
         self.listen_across_eras(era_status, now);
         let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());

@@ -7,7 +7,7 @@ use crate::{
 use lattice_execution::{Output, Worker};
 use lattice_ordering::Quorum;
 use lattice_planner::Pool;
-use lattice_protocol::{Committee, Digest, Secret, ValidatorId, era_of};
+use lattice_protocol::{Committee, Digest, Member, Secret, ValidatorId, era_of};
 use std::sync::Arc;
 use tokio::{sync::mpsc, time::Instant};
 
@@ -21,7 +21,7 @@ pub struct Seat {
     pub opening: u64,
     pub secret: Secret,
     pub keyring: Option<Box<dyn Keyring>>,
-    /// `secret` is not the seat's in this era.
+    /// `secret` is not the seat's in this era, or the seat is vacant.
     pub lacks_key: bool,
 }
 
@@ -32,7 +32,9 @@ impl Seat {
 
     /// Takes this era's key from the keyring, if it has changed.
     pub fn seek_key(&mut self) {
-        let identity = &self.committee.genesis().validators[usize::from(self.me)].identity;
+        let Some(Member { identity, .. }) = self.committee.member(self.me) else {
+            return self.lacks_key = true;
+        };
         let is_its = |secret: &Secret| secret.identity() == *identity;
         let held = Some(self.secret.clone()).filter(is_its);
         match held.or_else(|| self.keyring.as_mut()?.find(identity).filter(is_its)) {
@@ -61,6 +63,7 @@ impl Leading {
 
 /// The node's end of its execution lane.
 pub struct Lane {
+    pub me: ValidatorId,
     pub worker: Box<dyn Worker>,
     pub outputs: mpsc::Receiver<Output>,
     /// Outputs that wait for a sync to share, and when each came.
@@ -70,9 +73,12 @@ pub struct Lane {
 }
 
 impl Lane {
+    /// There is no work in a state from before its seat was added, or after it was vacated.
     pub fn show(&mut self, tip: &State) {
         self.shown = tip.digest;
-        self.worker.observe(&tip.ledger, &tip.planner);
+        if tip.ledger.seats().contains(self.me) {
+            self.worker.observe(&tip.ledger, &tip.planner);
+        }
     }
 
     /// All that the lane has found by now, oldest first.

@@ -155,7 +155,8 @@ impl Cluster {
         let holder = std::mem::replace(&mut self.machines[3], machine);
         let mut socket = self.plug_in(3);
         self.machines[3] = holder;
-        let found = lattice_node::find_seat(&self.committee, &secret, disk, signing, &mut socket);
+        let found =
+            lattice_node::find_seat(&self.committee, &secret, disk, signing, &mut socket, [0; 32]);
         found.await.expect_err("it has taken the seat")
     }
 
@@ -176,8 +177,9 @@ impl Cluster {
         let (genesis, signing) = (self.committee.clone(), self.machines[node].signing.clone());
         tokio::spawn(async move {
             let found =
-                lattice_node::find_seat(&genesis, &secret, disk, signing, &mut socket).await;
-            found.unwrap().seat_of(&secret.signing_key())
+                lattice_node::find_seat(&genesis, &secret, disk, signing, &mut socket, [0; 32])
+                    .await;
+            found.unwrap().succession.seat_of(&secret.signing_key())
         })
     }
 
@@ -196,6 +198,7 @@ impl Cluster {
                 .clone()
                 .unwrap_or(Secret::test_validator(0, node as ValidatorId)),
             keyring: Some(Box::new(machine.spare_keys.clone())),
+            is_new: false,
             disk: machine.disk.clone(),
             signing: machine.signing.clone(),
             socket,

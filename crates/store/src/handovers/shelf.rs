@@ -23,6 +23,11 @@ const TENURES: TableDefinition<(ValidatorId, u64), ()> = TableDefinition::new("t
 /// By half its digest, the seat of each new key and the era whose handover brought it.
 const KEYS: TableDefinition<u128, (ValidatorId, u64)> = TableDefinition::new("keys");
 
+/// The seat that has other keys after this change, or none.
+pub fn rekeyed_by(change: &Change) -> Option<ValidatorId> {
+    change.new_identity().map(|(seat, _)| seat).or(change.unseats())
+}
+
 fn half(digest: &Digest) -> u128 {
     u128::from_be_bytes(*digest.0.first_chunk().expect("a digest is longer"))
 }
@@ -184,8 +189,10 @@ impl Shelf {
             for (handover, place) in handovers.iter().zip(places) {
                 let era = handover.era();
                 by_era.insert(era, place)?;
-                for (seat, identity) in handover.changes.iter().filter_map(Change::new_identity) {
+                for seat in handover.changes.iter().filter_map(rekeyed_by) {
                     tenures.insert((seat, era), ())?;
+                }
+                for (seat, identity) in handover.changes.iter().filter_map(Change::new_identity) {
                     keys.extend(identity.key_digests().map(|key| (half(&key), (seat, era))));
                 }
             }
