@@ -44,7 +44,7 @@ fn main() -> ExitCode {
     let sum = |field: fn(&Summary) -> u64| passes.iter().map(field).sum::<u64>();
     println!(
         "{} of {count} seeds passed: {} heights, {} verdicts, {} disputes, {} starts, \
-         {} folders lost, {} handovers ({} repeated), {} leavers gone, \
+         {} folders lost, {} handovers ({} repeated, {} resizing), {} leavers gone, \
          {} snapshots installed, {} disks tested, {} liars shunned; \
          {} waited for a machine that held the history, {} for `trust`, \
          {} for `genesis --continue`, and {} had none; \
@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         sum(|run| run.folders_lost),
         sum(|run| run.handovers),
         sum(|run| run.repeated_handovers),
+        sum(|run| run.resizings),
         sum(|run| run.departures),
         sum(|run| run.snapshots_installed),
         sum(|run| run.disks_tested),

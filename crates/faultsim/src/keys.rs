@@ -1,6 +1,9 @@
 //! The committee of a run, with every secret.
 
-use crate::{Millis, address::Site, plan::Reform};
+use crate::{
+    address::Site,
+    plan::{Plan, Reform},
+};
 use lattice_protocol::{
     Anchor, Committee, Digest, Entry, Genesis, GenesisError, Rules, Secret, Signed, ValidatorId,
 };
@@ -40,34 +43,32 @@ pub fn fault_budget(validators: u16) -> usize {
 impl Keys {
     #[cfg(test)]
     pub fn new(seed: u64, validators: u16) -> Self {
-        Self::of_version(seed, validators, SEEDED_VERSION)
+        Self::of(&Plan { seed, ..Plan::calm(validators) })
     }
 
-    pub fn of_version(seed: u64, validators: u16, version: u16) -> Self {
+    pub fn of(plan @ &Plan { seed, version, .. }: &Plan) -> Self {
+        let validators = plan.course.founders();
         let (backers, checkers) = (1 + validators / 8, 1 + validators / 4);
         let rules = Rules { validators, shards: SHARDS, backers, checkers, ..Rules::default() };
         let address = |seat| Site::First.of(seat).to_string();
         let mut genesis = Genesis { version, ..Genesis::for_test(seed, rules, address) };
         genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
+        let rotations = plan.reforms.iter().filter_map(|(_, reform)| match *reform {
+            Reform::Rotate(seat, nth) => Some((seat, nth)),
+            _ => None,
+        });
+        let retires =
+            |&shard: &u16| plan.reforms.iter().any(|it| it.1 == Reform::RetireShard(shard));
         Self {
             seed,
             branch: 0,
             committee,
-            validators: (0..validators).map(|id| Secret::test_validator(seed, id)).collect(),
+            validators: (0..plan.validators).map(|id| Secret::test_validator(seed, id)).collect(),
             producers: (0..SHARDS).map(|shard| Secret::test_producer(seed, shard)).collect(),
-            rotations: Vec::new(),
-            retiring: None,
+            rotations: rotations.collect(),
+            retiring: (0..SHARDS).find(retires),
         }
-    }
-
-    pub fn for_reforms(self, reforms: &[(Millis, Reform)]) -> Self {
-        let rotations = reforms.iter().filter_map(|(_, reform)| match *reform {
-            Reform::Rotate(seat, nth) => Some((seat, nth)),
-            _ => None,
-        });
-        let retires = |&shard: &u16| reforms.iter().any(|it| it.1 == Reform::RetireShard(shard));
-        Self { rotations: rotations.collect(), retiring: (0..SHARDS).find(retires), ..self }
     }
 
     /// With the genesis file that goes on from `anchor`.
@@ -92,14 +93,11 @@ impl Keys {
         self.committee.history()
     }
 
-    pub fn validators(&self) -> u16 {
-        self.committee.rules().validators
+    pub fn is_founder(&self, seat: ValidatorId) -> bool {
+        self.committee.seats().contains(seat)
     }
 
-    pub fn quorum(&self) -> usize {
-        quorum_of(self.validators())
-    }
-
+    /// The first of the seat's first operator, whether or not the genesis file has the seat.
     pub fn secret(&self, validator: ValidatorId) -> &Secret {
         &self.validators[usize::from(validator)]
     }
@@ -123,7 +121,7 @@ impl Keys {
     }
 
     pub fn holder(&self, committee: &Committee, seat: ValidatorId) -> Secret {
-        let key = committee.genesis().validators[usize::from(seat)].identity.signing_key;
+        let key = committee.member(seat).expect("it is occupied").identity.signing_key;
         let mut all =
             [self.secret(seat).clone(), self.newcomer(seat)].into_iter().chain(self.keyring(seat));
         all.find(|secret| secret.signing_key() == key).expect("reforms bring in no other key")

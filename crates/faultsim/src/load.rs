@@ -2,13 +2,13 @@
 
 use crate::{
     Millis,
-    keys::{Keys, SHARDS, quorum_of},
+    keys::{Keys, SHARDS},
     plan::{FOR_GOOD, Plan},
 };
 use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
 use lattice_ledger::{Band, Ledger, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
-use lattice_protocol::{BlockRef, Reading, ValidatorId};
+use lattice_protocol::{BlockRef, Reading, Rules, ValidatorId};
 use lattice_testnet::{
     conduct::{Backers, Conduct, Objections, Objectors},
     machine::Hardware,
@@ -75,8 +75,11 @@ impl Load {
             plan.shard_events()
         );
         let mut scenario = Scenario::parse(&text).expect("plans hold proper scenarios");
-        (scenario.rules, scenario.traffic.idle_shards) = (keys.committee.rules().clone(), 1);
+        // A seat that is added later has its machine from the start.
+        let rules = Rules { validators: plan.validators, ..*keys.committee.rules() };
+        (scenario.rules, scenario.traffic.idle_shards) = (rules, 1);
         let mut script = Script::new(scenario);
+        script.scenario.rules = keys.committee.rules().clone();
         let (healed, down) =
             (0..plan.validators).partition(|&seat| plan.healed.contains(&seat.into()));
         script.groups.extend([
@@ -118,7 +121,12 @@ impl Load {
     }
 
     /// The time for one run of each block, on the slowest machine that a quorum of these needs.
-    pub fn lane_time(&self, blocks: impl Iterator<Item = BlockRef>, machines: &[usize]) -> Millis {
+    pub fn lane_time(
+        &self,
+        blocks: impl Iterator<Item = BlockRef>,
+        machines: &[usize],
+        quorum: usize,
+    ) -> Millis {
         let rules = self.script.rules();
         let work = |BlockRef { shard, slot, .. }| {
             let work = self.script.block(shard, slot).expect("a planned block").work;
@@ -127,7 +135,7 @@ impl Load {
         let mut slowness: Vec<_> =
             machines.iter().map(|&index| self.script.machines[index].slowness).collect();
         slowness.sort_by(f64::total_cmp);
-        let slowest = slowness[quorum_of(rules.validators) - 1];
+        let slowest = slowness[quorum - 1];
         blocks.map(work).sum::<Duration>().mul_f64(slowest).as_millis() as Millis
     }
 

@@ -14,10 +14,11 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use lattice_node::{NodeError, Tap};
-use lattice_protocol::{Anchor, Committee};
+use lattice_protocol::{Anchor, Committee, Seats};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::sync::watch;
 
 /// A crash that waits for a send or a write comes anyway after this long.
 const FUSE_BURNS: Millis = 2500;
@@ -33,6 +34,8 @@ pub struct Machine {
     pub site: Site,
     pub drive: Drive,
     backup: (Drive, Arc<Keys>),
+    /// Whether its seat is occupied in the latest era that any node has shown.
+    pub is_seated: bool,
     /// A leaver's, before it has lost its seat.
     is_vacant: bool,
     /// A leaver's, once it has deleted its folder. Only a fault brings it back.
@@ -43,6 +46,9 @@ pub struct Machine {
     seeker: Option<Seeker>,
     /// The machine of the operator who is to have this seat, which shares this one's links.
     successor: Option<(Drive, Option<Seeker>)>,
+    /// Whether its search for a seat has just ended in a process that was greeted, and its successor's.
+    is_new: bool,
+    is_successor_new: bool,
     /// When it is next started, if it is down.
     pub start_at: Millis,
     /// Until when it is frozen, and whether its clock runs on meanwhile.
@@ -57,6 +63,8 @@ pub struct Machine {
     pub verdicts_have_rotted: bool,
     /// Whether it has ever taken a snapshot from a peer, and so skipped verdicts.
     pub has_skipped: bool,
+    /// Tells its tap, if it lies, which seats its node knows of.
+    liars_seats: watch::Sender<Seats>,
     missed: Duration,
     /// A crash that is on its way, and the time by which it comes.
     doom: Option<(Millis, Crash)>,
@@ -86,11 +94,13 @@ impl Machine {
     pub fn new(host: Host, keys: Arc<Keys>, load: Load, rng: Rng) -> Self {
         let (drive, slow_syncs, missed) = <_>::default();
         Self {
+            is_seated: keys.is_founder(host.validator),
             is_vacant: host.is_leaver,
             has_departed: false,
             host,
             load,
             backup: (Drive::default(), keys.clone()),
+            liars_seats: watch::Sender::new(keys.committee.seats().clone()),
             keys,
             key_files: KeyFiles::All,
             site: Site::First,
@@ -99,6 +109,8 @@ impl Machine {
             is_newcomer: false,
             seeker: None,
             successor: None,
+            is_new: false,
+            is_successor_new: false,
             start_at: 0,
             pause: None,
             slow_syncs,
@@ -119,6 +131,11 @@ impl Machine {
 
     /// Whether it is honest, has a seat, and is in the history of these keys.
     pub fn is_member(&self, keys: &Keys) -> bool {
+        self.is_seated && self.may_be_member(keys)
+    }
+
+    /// The same, but its seat may be vacant.
+    pub fn may_be_member(&self, keys: &Keys) -> bool {
         self.is_honest() && !self.host.is_leaver && self.keys.branch == keys.branch
     }
 
@@ -167,8 +184,8 @@ impl Machine {
     /// Puts it in another history, and where that history's committee looks for it.
     pub fn enter(&mut self, keys: Arc<Keys>, committee: &Committee) {
         let seat = self.host.validator;
-        let logged = &committee.genesis().validators[usize::from(seat)].address;
-        if self.site == Site::Moved && *logged != self.address().to_string() {
+        let logged = committee.addresses(seat).last();
+        if self.site == Site::Moved && logged != Some(&self.address().to_string()) {
             self.site = Site::First;
         }
         self.keys = keys;
@@ -236,7 +253,7 @@ impl Machine {
     pub fn restart_successor(&mut self) {
         if let Some((drive, seeker)) = &mut self.successor {
             let secret = self.keys.newcomer(self.host.validator);
-            *seeker = Some(Seeker::start(&self.keys, secret, drive.clone()));
+            *seeker = Some(Seeker::start(&self.keys, secret, drive.clone(), self.rng.random()));
         }
     }
 
@@ -254,6 +271,8 @@ impl Machine {
         (self.start_at, self.pause, self.doom) = (old.start_at, old.pause.take(), old.doom.take());
         (self.keys, self.backup) = (old.keys.clone(), old.backup.clone());
         (self.site, self.has_skipped, self.is_vacant) = (old.site, old.has_skipped, false);
+        (self.has_rotted, self.has_departed) =
+            (old.has_rotted, std::mem::take(&mut old.has_departed));
     }
 
     pub fn depart(&mut self) {
@@ -263,6 +282,7 @@ impl Machine {
     pub fn swap(&mut self, now: Millis) {
         (self.is_newcomer, self.process, self.start_at) = (true, None, now);
         (self.drive, self.seeker) = self.successor.take().expect("it has arrived");
+        self.is_new = self.is_successor_new && self.seeker.is_none();
         (self.site, self.backup) = (Site::Newcomer, (Drive::default(), self.keys.clone()));
     }
 
@@ -294,6 +314,7 @@ impl Machine {
             (Moment::Write(operations), _) => self.drive.folder.fail_after(operations),
             (Moment::Send(fuse), Some(process)) => process.notebook.open().fuse = Some(fuse),
             (Moment::Now | Moment::NewLeader, Some(_)) => {}
+            (_, None) if !self.is_seated && self.seeker.is_some() => {}
             (_, None) => return,
         }
         let wait = match crash.moment {
@@ -315,6 +336,7 @@ impl Machine {
     pub fn settle(&mut self, stays_up: bool, now: Millis) {
         self.pause = None;
         self.seeker.take_if(|_| !stays_up);
+        self.is_new &= stays_up;
         let down_for = if stays_up { 0 } else { Millis::MAX };
         if let Some((by, crash)) = &mut self.doom {
             (*by, crash.down_for) = (now, down_for);
@@ -325,17 +347,15 @@ impl Machine {
     }
 
     pub fn step(&mut self, now: Millis, length: Millis) -> Result<Step> {
-        if self.is_vacant || self.has_departed {
-            return Ok(Step::default());
-        }
-        let mut step = self.step_own(now, length)?;
+        let is_empty = self.is_vacant || self.has_departed;
+        let mut step = if is_empty { Step::default() } else { self.step_own(now, length)? };
         if let Some((_, seeking)) = &mut self.successor
             && let Some(seeker) = seeking
         {
             let (sent, ended) = seeker.run_for(Duration::from_millis(length));
             step.send(Site::Newcomer.of(self.host.validator), sent);
-            if ended.transpose()?.is_some() {
-                *seeking = None;
+            if let Some(found) = ended.transpose()? {
+                (*seeking, self.is_successor_new) = (None, found.is_new);
             }
         }
         Ok(step)
@@ -356,7 +376,7 @@ impl Machine {
                 None => {}
             }
         }
-        let address = self.address();
+        let (address, is_late) = (self.address(), self.has_come_late());
         let Some(process) = &mut self.process else { return Ok(step) };
         let time = Duration::from_micros(length * self.host.clock_permille);
         self.pause = self.pause.filter(|&(until, _)| now < until);
@@ -368,8 +388,10 @@ impl Machine {
             process.skip(std::mem::take(&mut self.missed));
         }
         let leader = process.leader();
-        process.notebook.open().is_fetching_slow =
-            self.is_newcomer && now < self.slow_fetching_until;
+        process.notebook.open().is_fetching_slow = is_late && now < self.slow_fetching_until;
+        if self.host.lies.is_some() {
+            self.liars_seats.send_replace(process.handle.succession().current().seats().clone());
+        }
         process.run_for(time);
         step.ran = true;
         // Here, since it may crash in the very step in which it takes a snapshot.
@@ -388,29 +410,36 @@ impl Machine {
         Ok(step)
     }
 
+    /// Whether the genesis file lacks its operator.
+    pub fn has_come_late(&self) -> bool {
+        self.is_newcomer || !self.keys.is_founder(self.host.validator)
+    }
+
     /// `None` while the machine does not know its seat.
     fn seek(&mut self, length: Millis, step: &mut Step) -> Option<Result<(), NodeError>> {
-        if !self.is_newcomer && self.key_files != KeyFiles::OnlyRotated {
+        if !self.has_come_late() && self.key_files != KeyFiles::OnlyRotated {
             return Some(Ok(()));
         }
-        let start = || Seeker::start(&self.keys, self.operator().secret, self.drive.clone());
-        let mut seeker = self.seeker.is_none().then(start).or(self.seeker.take())?;
+        let secret = self.seeker.is_none().then(|| self.operator().secret);
+        let start =
+            |secret| Seeker::start(&self.keys, secret, self.drive.clone(), self.rng.random());
+        let mut seeker = secret.map(start).or(self.seeker.take())?;
         let (sent, ended) = seeker.run_for(Duration::from_millis(length));
         step.send(self.address(), sent);
         self.seeker = ended.is_none().then_some(seeker);
-        ended
+        Some(ended?.map(|found| self.is_new |= found.is_new))
     }
 
     fn start(&mut self) -> Result<Process, NodeError> {
         let me = self.host.validator;
         let liar = self.host.lies.clone().map(|lies| {
-            Box::new(Liar::new(self.keys.clone(), me, lies, Rng::from_rng(&mut self.rng)))
-                as Box<dyn Tap>
+            let liar = Liar::new(self.keys.clone(), me, lies, Rng::from_rng(&mut self.rng));
+            Box::new(liar.following(self.liars_seats.subscribe())) as Box<dyn Tap>
         });
         Process::start(
             &self.keys,
             &self.load,
-            self.operator(),
+            Operator { is_new: std::mem::take(&mut self.is_new), ..self.operator() },
             self.drive.clone(),
             liar,
             self.rng.random(),
@@ -457,7 +486,7 @@ impl Machine {
             _ => {}
         }
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);
-        (self.seeker, self.start_at) = (None, now.saturating_add(down_for));
+        (self.seeker, self.is_new, self.start_at) = (None, false, now.saturating_add(down_for));
         aftermath
     }
 }

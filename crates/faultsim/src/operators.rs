@@ -4,8 +4,9 @@ use crate::{
     Millis,
     address::Site,
     keys::{Keys, SHARDS},
-    plan::Reform,
+    plan::{Course, Plan, Reform},
 };
+use lattice_ledger::with_fitting_rules;
 use lattice_node::Handle;
 use lattice_protocol::{Approval, Change, Petition, Rules, StakeChange, ValidatorId};
 
@@ -14,7 +15,8 @@ const RETRY_AFTER: Millis = 1500;
 struct Wish {
     from: Millis,
     author: ValidatorId,
-    change: Change,
+    reform: Reform,
+    changes: Vec<Change>,
 }
 
 pub struct Operators {
@@ -22,8 +24,22 @@ pub struct Operators {
     next_at: Millis,
 }
 
-fn change_for(keys: &Keys, reform: Reform) -> Change {
-    match reform {
+fn resizing(keys: &Keys, course: &Course, step: usize) -> Vec<Change> {
+    let add = |validator| {
+        let (secret, site) = match course.is_vacated_before(step, validator) {
+            true => (keys.newcomer(validator), Site::Newcomer),
+            false => (keys.secret(validator).clone(), Site::First),
+        };
+        let (identity, address) = (secret.identity(), site.of(validator).to_string());
+        Change::AddSeat { validator, identity, address }
+    };
+    let vacated = course.vacated_in(step).map(|validator| Change::VacateSeat { validator });
+    course.added_in(step).map(add).chain(vacated).collect()
+}
+
+fn changes_for(keys: &Keys, course: &Course, reform: Reform) -> Vec<Change> {
+    let change = match reform {
+        Reform::Resize(step) => return resizing(keys, course, step),
         Reform::Rotate(validator, nth) => {
             Change::Keys { validator, identity: keys.spare(validator, nth).identity() }
         }
@@ -52,21 +68,22 @@ fn change_for(keys: &Keys, reform: Reform) -> Change {
                 ..*old
             })
         }
-    }
+    };
+    vec![change]
 }
 
 impl Operators {
-    pub fn new(keys: &Keys, reforms: &[(Millis, Reform)]) -> Self {
+    pub fn new(keys: &Keys, plan: &Plan) -> Self {
         // A seat has one open motion at a time.
-        let mut authors = (0..keys.validators()).cycle();
+        let mut authors = (0..plan.validators).cycle();
         let wish = |&(from, reform): &(Millis, Reform)| {
             let author = match reform {
                 Reform::Rotate(own, _) | Reform::Move(own) => own,
                 _ => authors.next().expect("a cycle has no end"),
             };
-            Wish { from, author, change: change_for(keys, reform) }
+            Wish { from, author, reform, changes: changes_for(keys, &plan.course, reform) }
         };
-        Self { wishes: reforms.iter().map(wish).collect(), next_at: 0 }
+        Self { wishes: plan.reforms.iter().map(wish).collect(), next_at: 0 }
     }
 
     pub fn is_due(&self, now: Millis) -> bool {
@@ -82,13 +99,27 @@ impl Operators {
             .chain(ledger.handover().into_iter().flatten())
             .chain(handovers.iter().flat_map(|handover| &handover.changes));
         let passed: Vec<&Change> = passed.collect();
-        self.wishes.retain(|wish| !passed.contains(&&wish.change));
+        self.wishes.retain(|wish| !passed.contains(&&wish.changes[0]));
 
         let (mut petitions, key) = (Vec::new(), |seat| keys.holder(succession.current(), seat));
-        for Wish { author, change, .. } in self.wishes.iter().filter(|wish| now >= wish.from) {
-            let (validator, changes) = (*author, vec![change.clone()]);
-            let Some(open) = ledger.open_motions().find(|open| open.motion.changes == changes)
+        let seats = succession.current().seats();
+        let mut reforms = self.wishes.iter().map(|wish| wish.reform);
+        let next_step = reforms.find(|reform| matches!(reform, Reform::Resize(_)));
+        let is_due = |wish: &&Wish| match wish.reform {
+            _ if now < wish.from => false,
+            Reform::Rotate(own, _) | Reform::Move(own) => {
+                seats.contains(own) && !keys.is_newcomers(succession.current(), own)
+            }
+            Reform::Resize(_) => Some(wish.reform) == next_step,
+            _ => true,
+        };
+        for Wish { author, changes, .. } in self.wishes.iter().filter(is_due) {
+            let validator =
+                if seats.contains(*author) { *author } else { seats.at_rank((*author).into()) };
+            let Some(open) =
+                ledger.open_motions().find(|it| it.motion.changes.starts_with(changes))
             else {
+                let changes = with_fitting_rules(&ledger.coming_rules(), changes.clone());
                 let spares = keys.keyring(validator);
                 let find = |new: &_| spares.into_iter().find(|it| it.signing_key() == *new);
                 let proposal =
@@ -98,7 +129,7 @@ impl Operators {
                 }
                 continue;
             };
-            let silent = (0..keys.validators()).filter(|&seat| !open.approvals.contains(seat));
+            let silent = seats.ids().filter(|&seat| !open.approvals.contains(seat));
             petitions.extend(silent.map(|validator| {
                 let approval = Approval { validator, motion: open.id };
                 Petition::Approval(key(validator).sign(keys.network(), approval))

@@ -111,11 +111,13 @@ pub struct Operator {
     pub seat: ValidatorId,
     pub secret: Secret,
     pub keyring: Vec<Secret>,
+    /// See [`Setup::is_new`].
+    pub is_new: bool,
 }
 
 impl Operator {
     pub fn first(keys: &Keys, seat: ValidatorId) -> Self {
-        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat) }
+        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat), is_new: false }
     }
 }
 
@@ -146,7 +148,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         load: &Load,
-        Operator { seat: me, secret, keyring }: Operator,
+        Operator { seat: me, secret, keyring, is_new }: Operator,
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
@@ -161,6 +163,7 @@ impl Process {
             committee: keys.committee.clone(),
             secret,
             keyring: Some(Box::new(keyring)),
+            is_new,
             disk: Arc::new(drive.clone()),
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),

@@ -16,13 +16,13 @@ use crate::{
     machine::Machine,
     network::Network,
     operators::Operators,
-    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, KeyFiles, Moment, Plan, Relapse},
+    plan::{Aftermath, Crash, FOR_GOOD, Fault, Host, KeyFiles, Moment, Plan, Relapse, Set},
     process::Process,
     witness::Deed,
 };
 use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{Finality, ValidatorId, VoteKind, era_of};
+use lattice_protocol::{Finality, Handover, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
@@ -62,6 +62,10 @@ pub struct Summary {
     pub starts: u64,
     pub folders_lost: u64,
     pub handovers: u64,
+    /// Those that added or vacated seats.
+    pub resizings: u64,
+    /// How many were occupied at the end.
+    pub seats: u64,
     /// Leavers that were told that they might delete their folders.
     pub departures: u64,
     /// Histories that operators gave up, or that were lost in a way that no node can see.
@@ -117,7 +121,11 @@ struct World<'a> {
     losses: Losses,
     /// Those that are still to come.
     faults: &'a [(Millis, Fault)],
+    /// The occupied seats, as of the latest era that any node has shown.
+    set: Set,
     /// The honest machines that are left up after the healing.
+    kept_up: Vec<usize>,
+    /// Those of them that have seats.
     healed: Vec<usize>,
     /// A hunt, with the leaders that it has yet to strike.
     hunt: Option<Fault>,
@@ -152,9 +160,7 @@ impl<'a> World<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut rng = Rng::seed_from_u64(!plan.seed);
         let mut fork = || Rng::from_rng(&mut rng);
-        let keys = Arc::new(
-            Keys::of_version(plan.seed, plan.validators, plan.version).for_reforms(&plan.reforms),
-        );
+        let keys = Arc::new(Keys::of(plan));
         let load = Load::new(plan, &keys);
         let machine = |host: &Host| Machine::new(host.clone(), keys.clone(), load.clone(), fork());
         Self {
@@ -167,7 +173,7 @@ impl<'a> World<'a> {
             clients: Clients::new(load.script.clone()),
             load,
             rng,
-            operators: Operators::new(&keys, &plan.reforms),
+            operators: Operators::new(&keys, plan),
             ambush: Ambush::default(),
             swapped_at: 0,
             history: History::new(&keys),
@@ -177,7 +183,9 @@ impl<'a> World<'a> {
             conduct: Conduct::default(),
             losses: Losses::new(plan),
             faults: &plan.faults,
-            healed: plan.healed.clone(),
+            set: plan.course.0[0].clone(),
+            kept_up: Vec::new(),
+            healed: Vec::new(),
             hunt: None,
             backs_up_era_end: false,
             crashes_at_era_end: None,
@@ -187,7 +195,7 @@ impl<'a> World<'a> {
     }
 
     fn play(&mut self) -> Result<Summary> {
-        self.machines.iter().try_for_each(Machine::begin_log)?;
+        self.machines.iter().filter(|it| it.is_seated).try_for_each(Machine::begin_log)?;
         while self.now < self.plan.heal_at {
             self.step()?;
         }
@@ -200,7 +208,9 @@ impl<'a> World<'a> {
             let holds = |&machine: &usize| {
                 !self.machines[machine].verdicts_have_rotted
                     && !self.readers[machine].has_holes
-                    && self.conduct.holds_history(self.plan, machine as ValidatorId)
+                    && self
+                        .conduct
+                        .holds_history((self.plan, &self.history.eras), machine as ValidatorId)
             };
             let is_held = self.healed.iter().any(holds);
             let outcome =
@@ -212,10 +222,13 @@ impl<'a> World<'a> {
         self.count_losses()?;
         let (verdicts, handovers) =
             (&self.history.verdicts, self.history.eras.succession.handovers());
+        let resizes = |end: &&Handover| end.changes.iter().any(|it| it.occupancy().is_some());
         Ok(Summary {
             handovers: handovers.len() as u64,
             repeated_handovers: handovers.iter().filter(|end| end.view > end.header.view).count()
                 as u64,
+            resizings: handovers.iter().filter(resizes).count() as u64,
+            seats: self.set.len() as u64,
             histories_given_up: self.given_up.len() as u64,
             trace: self.network.trace(),
             heights: self.history.height(),
@@ -295,7 +308,8 @@ impl<'a> World<'a> {
             let pause = Fault::Pause { machine, lasts, clock_runs: true };
             self.inflict(&if freezes { pause } else { Fault::Crash(machine, crash) })?;
             self.hunt = Some(Fault::Hunt { leaders: leaders - 1, freezes, lasts });
-            self.healed.retain(|&healed| healed != machine || lasts < FOR_GOOD);
+            self.kept_up.retain(|&kept| kept != machine || lasts < FOR_GOOD);
+            self.follow_seats();
         }
         Ok(())
     }
@@ -305,9 +319,10 @@ impl<'a> World<'a> {
         let Plan { healed, liars_stay, .. } = self.plan;
         tracing::info!(ms = self.now, ?healed, liars_stay, "healing");
         self.network.mend();
-        (self.healed, self.hunt) = (healed.clone(), None);
+        (self.kept_up, self.hunt) = (healed.clone(), None);
+        self.follow_seats();
         for (index, machine) in self.machines.iter_mut().enumerate() {
-            let is_other = !machine.is_member(&self.keys);
+            let is_other = !machine.may_be_member(&self.keys);
             let stays_up =
                 healed.contains(&index) || machine.host.is_leaver || (*liars_stay && is_other);
             machine.settle(stays_up, self.now);
@@ -331,15 +346,16 @@ impl<'a> World<'a> {
         self.hunt = None;
         for index in 0..usize::from(self.plan.validators) {
             let machine = &mut self.machines[index];
-            if machine.is_honest() && !machine.is_member(&self.keys) && self.relapse.is_none() {
+            if machine.is_honest() && !machine.may_be_member(&self.keys) && self.relapse.is_none() {
                 self.adopt(index)?;
             } else if std::mem::replace(&mut machine.key_files, KeyFiles::All) != KeyFiles::All {
                 self.stop(index);
             }
         }
-        self.healed =
-            (0..self.machines.len()).filter(|&i| self.machines[i].is_member(&self.keys)).collect();
-        self.healed.iter().for_each(|&index| self.machines[index].settle(true, self.now));
+        let may_be_member = |&index: &usize| self.machines[index].may_be_member(&self.keys);
+        self.kept_up = (0..self.machines.len()).filter(may_be_member).collect();
+        self.kept_up.iter().for_each(|&index| self.machines[index].settle(true, self.now));
+        self.follow_seats();
         Ok(())
     }
 
@@ -422,7 +438,7 @@ impl<'a> World<'a> {
             let shuns_stray = matches!(deed, Deed::Shunned(peer, _) if is_stray(peer.into()));
             let is_excused = self.history.is_contested && (is_stray(index) || shuns_stray);
             self.conduct
-                .note((plan, &self.load), index, deed, now)
+                .note((plan, &self.load, &self.history.eras), index, deed, now)
                 .or_else(|breach| if is_excused { Ok(()) } else { Err(breach) })?;
         }
         if let Some(aftermath) = step.crashed {
@@ -453,16 +469,17 @@ impl<'a> World<'a> {
         reader.snapshots_installed = installed;
         reader.excuses_holes = machine.has_skipped;
         let era = self.history.eras.succession.current().era();
-        let finality = self.history.read(&self.keys, process, reader, self.now)?;
+        let finality = self.history.read(process, reader, self.now)?;
         if !machine.host.is_leaver && !reader.has_holes {
             self.reach.has_held(machine.host.validator, reader.verdict_count);
         }
-        if machine.is_newcomer && reader.has_all() {
+        if machine.has_come_late() && reader.has_all() {
             self.reach.has_fetched(machine.host.validator);
         }
-        let seated = self.history.eras.succession.current();
+        let seated = self.history.eras.succession.current().clone();
         if seated.era() > era {
-            self.reach.check(&self.keys, seated)?;
+            self.follow_seats();
+            self.reach.check((self.plan, &self.keys), &seated, &self.set)?;
         }
         finality.map_or(Ok(()), |finality| self.check_signers(finality))
     }
@@ -483,7 +500,7 @@ impl<'a> World<'a> {
         if history.is_contested && machine.has_lost_folder {
             return Ok(());
         }
-        history.read(&machine.keys, process, reader, self.now).map(drop)
+        history.read(process, reader, self.now).map(drop)
     }
 
     fn check_signers(&mut self, finality: Finality) -> Result<()> {
@@ -491,7 +508,8 @@ impl<'a> World<'a> {
         let kind = VoteKind::Finalize;
         let ballot = Ballot { kind, ..Ballot::notarize(&header, parent_view) };
         let finalization = Quorum { ballot, certificate };
-        self.conduct.check_backing(self.plan, self.keys.quorum(), &finalization)?;
+        let set = self.history.eras.set_in(era_of(ballot.view));
+        self.conduct.check_backing(self.plan, &set, &finalization)?;
         if !self.rng.random_bool(DURABILITY_CHANCE) {
             return Ok(());
         }

@@ -1,16 +1,15 @@
 //! What honest nodes may say and do.
 
-use super::reports::Signed;
+use super::{eras::Eras, reports::Signed};
 use crate::{
     Millis,
-    keys::quorum_of,
     load::Load,
-    plan::{Aftermath, Plan},
+    plan::{Aftermath, Plan, Set, quorum_in},
     witness::Deed,
 };
 use anyhow::{Result, bail, ensure};
 use lattice_ordering::{Ballot, Quorum};
-use lattice_protocol::{ValidatorId, VoteKind};
+use lattice_protocol::{ValidatorId, VoteKind, era_of};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a validator has sent and cannot have forgotten.
@@ -81,12 +80,15 @@ impl Conduct {
 
     /// Whether it has stored all that may be final, as far as any node can tell: the newest batch
     /// that may have been notarized.
-    pub fn holds_history(&self, plan: &Plan, validator: ValidatorId) -> bool {
+    pub fn holds_history(&self, (plan, eras): (&Plan, &Eras), validator: ValidatorId) -> bool {
         let mut voters = BTreeMap::<Ballot, usize>::new();
         for (_, ballot) in &self.notarizing {
-            *voters.entry(*ballot).or_insert_with(|| plan.liars()) += 1;
+            *voters.entry(*ballot).or_default() += 1;
         }
-        voters.retain(|_, voters| *voters >= quorum_of(plan.validators));
+        voters.retain(|ballot, voters| {
+            let set = eras.set_in(era_of(ballot.view));
+            *voters + plan.liars_in(&set) >= quorum_in(&set)
+        });
         voters.into_keys().max_by_key(|ballot| ballot.view).is_none_or(|newest| {
             let finalize = Ballot { kind: VoteKind::Finalize, ..newest };
             self.has_stored(validator, &newest) || self.has_stored(validator, &finalize)
@@ -96,7 +98,7 @@ impl Conduct {
     /// Takes a deed of an honest validator.
     pub fn note(
         &mut self,
-        (plan, load): (&Plan, &Load),
+        (plan, load, eras): (&Plan, &Load, &Eras),
         machine: usize,
         deed: Deed,
         now: Millis,
@@ -126,7 +128,7 @@ impl Conduct {
             Deed::Relayed { view, copies } => {
                 let relayed = memory.relayed.entry(view).or_default();
                 *relayed += copies;
-                let two_shares = 2 * (usize::from(plan.validators).isqrt() + 1);
+                let two_shares = 2 * (eras.set_in(era_of(view)).len().isqrt() + 1);
                 ensure!(*relayed <= two_shares, "relaying: {relayed} copies in view {view}");
             }
             Deed::Shunned(peer, how) => {
@@ -138,7 +140,7 @@ impl Conduct {
     }
 
     /// A finalization rests on votes that were really sent, by a quorum that was really up.
-    pub fn check_backing(&self, plan: &Plan, quorum: usize, finalization: &Quorum) -> Result<()> {
+    pub fn check_backing(&self, plan: &Plan, set: &Set, finalization: &Quorum) -> Result<()> {
         let Quorum { ballot, certificate } = finalization;
         for signer in certificate.signers.iter().filter(|&signer| !plan.is_liar(signer)) {
             let has_voted = self.cast.contains(&(signer, *ballot));
@@ -147,8 +149,8 @@ impl Conduct {
         let since = self.first_votes.get(&ballot.view).copied().unwrap_or(Millis::MAX);
         let ran =
             |&(&validator, &at): &(&ValidatorId, &Millis)| at >= since || plan.is_liar(validator);
-        let up = self.last_ran.iter().filter(ran).count();
-        ensure!(up >= quorum, "quorum: view {} became final with {up} up", ballot.view);
+        let up = self.last_ran.iter().filter(|(seat, _)| set.contains(seat)).filter(ran).count();
+        ensure!(up >= quorum_in(set), "quorum: view {} became final with {up} up", ballot.view);
         Ok(())
     }
 }

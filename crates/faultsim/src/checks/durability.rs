@@ -28,7 +28,9 @@ pub fn check_durable(
     let signer = operator.seat;
     let mut process =
         Process::start(keys, load, operator, drive, None, [0; 32]).context("durability")?;
-    let peer = (signer + 1) % keys.validators();
+    let seats = committee.seats();
+    let peer =
+        seats.at_rank(seats.rank_of(signer).context("quorum: a vacant seat has signed")? + 1);
     let (mut socket, cable) = MemorySocket::new();
     let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
     let (secret, now) = (keys.holder(&committee, peer), tokio::time::Instant::now());

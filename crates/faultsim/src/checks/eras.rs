@@ -1,9 +1,12 @@
 //! One line of committees, which a client can follow from the genesis file alone.
 
+use crate::plan::{Set, quorum_in};
 use anyhow::{Context, Result, ensure};
 use lattice_node::Handle;
-use lattice_protocol::{Digest, Finality, Handover, Header, Proof, Succession, Verdict, era_of};
-use std::collections::BTreeMap;
+use lattice_protocol::{
+    Change, Committee, Digest, Finality, Handover, Header, Proof, Succession, Verdict, era_of,
+};
+use std::{collections::BTreeMap, sync::Arc};
 
 pub struct Eras {
     pub succession: Succession,
@@ -15,12 +18,51 @@ pub fn readable_handovers(node: &Handle, era: u64) -> Vec<Handover> {
 }
 
 impl Eras {
+    pub fn new(genesis: Arc<Committee>) -> Self {
+        Self { succession: Succession::new(genesis) }
+    }
+
+    /// The seats of this era, or else of the latest that is known. They are worked out here, so that
+    /// the checks do not take the nodes' word for them.
+    pub fn set_in(&self, era: u64) -> Set {
+        let mut set = Set::from_iter(0..self.succession.first().rules().validators);
+        let ended = self.succession.handovers().iter().take_while(|it| it.era() < era);
+        for change in ended.flat_map(|handover| &handover.changes) {
+            match change {
+                Change::AddSeat { validator, .. } => set.insert(*validator),
+                Change::VacateSeat { validator } => set.remove(validator),
+                _ => continue,
+            };
+        }
+        set
+    }
+
+    /// The set in which its block was logged.
+    pub fn judges_of(&self, verdict: &Verdict) -> Set {
+        let handovers = self.succession.handovers();
+        self.set_in(handovers.partition_point(|it| it.header.time_us < verdict.logged_us) as u64)
+    }
+
+    pub fn latest_set(&self) -> Set {
+        self.set_in(u64::MAX)
+    }
+
+    /// A quorum of each era's operators stays, so one honest signer of its last header does.
+    fn check_pace(&self, handover: &Handover) -> Result<()> {
+        let (old, new) = (self.set_in(handover.era()), self.set_in(handover.era() + 1));
+        let stays = |&&seat: &&_| handover.changes.iter().all(|it| it.unseats() != Some(seat));
+        let is_slow = old.is_subset(&new) || old.iter().filter(stays).count() >= quorum_in(&old);
+        ensure!(is_slow, "era: {old:?} became {new:?}");
+        Ok(())
+    }
+
     /// Returns the last headers of the eras that no node had shown to be over.
     pub fn read(&mut self, node: &Handle) -> Result<Vec<Header>> {
         let known = self.succession.handovers().len();
         self.succession.extend(&readable_handovers(node, u64::MAX)).context("fork: a handover")?;
         if self.succession.handovers().len() > known {
             self.check_revisions()?;
+            self.succession.handovers()[known..].iter().try_for_each(|it| self.check_pace(it))?;
         }
         Ok(self.succession.handovers()[known..].iter().map(|handover| handover.header).collect())
     }
@@ -65,6 +107,9 @@ impl Eras {
             .iter()
             .find(|report| self.succession.signer_of(verdict, report).is_none());
         ensure!(stray.is_none(), "replaced key: {stray:?} counted in {verdict:?}");
+        let judges = self.judges_of(verdict);
+        let stray = verdict.reports.iter().find(|report| !judges.contains(&report.validator));
+        ensure!(stray.is_none(), "era: {stray:?} is not of the set that logged {verdict:?}");
         Ok(())
     }
 

@@ -1,14 +1,13 @@
 //! One history, whichever node shows it and whenever.
 
 use super::{eras::Eras, reports::check_guard};
-use crate::{Millis, keys::Keys, process::Process};
+use crate::{Millis, keys::Keys, plan::quorum_in, process::Process};
 use anyhow::{Context, Result, bail, ensure};
 use lattice_ledger::OpenBlock;
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{
-    BlockRef, Evidence, Finality, Header, SNAPSHOT_HEIGHTS, Succession, ValidatorId, Verdict,
-    merkle,
+    BlockRef, Evidence, Finality, Header, SNAPSHOT_HEIGHTS, ValidatorId, Verdict, era_of, merkle,
 };
 use lattice_store::StoreError;
 use std::{
@@ -75,7 +74,7 @@ impl Reader {
 
 impl History {
     pub fn new(keys: &Keys) -> Self {
-        let eras = Eras { succession: Succession::new(keys.committee.clone()) };
+        let eras = Eras::new(keys.committee.clone());
         let (headers, grew_at, verdicts, decided, accepted, counted, checked) = <_>::default();
         let is_contested = false;
         Self { eras, is_contested, headers, grew_at, verdicts, decided, accepted, counted, checked }
@@ -148,7 +147,6 @@ impl History {
     /// Checks all that a process shows. Returns its finality, if no node has shown that before.
     pub fn read(
         &mut self,
-        keys: &Keys,
         process: &mut Process,
         reader: &mut Reader,
         now: Millis,
@@ -187,8 +185,10 @@ impl History {
         if self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
             return Ok(None);
         }
-        let signers = finality.certificate.signers.count();
-        ensure!(signers >= keys.quorum(), "quorum: height {height} has {signers} signers");
+        let set = self.eras.set_in(era_of(finality.header.view));
+        let signers = BTreeSet::from_iter(finality.certificate.signers.iter());
+        let is_quorum = signers.is_subset(&set) && signers.len() >= quorum_in(&set);
+        ensure!(is_quorum, "quorum: height {height} is signed by {signers:?} of {set:?}");
         self.eras.succession.verify_finality(finality).context("proof")?;
         if height % SNAPSHOT_HEIGHTS < 2 {
             self.eras.check_stakes(&process.handle)?;

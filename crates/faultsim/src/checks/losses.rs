@@ -2,13 +2,20 @@
 
 use crate::{
     Millis,
-    keys::{fault_budget, quorum_of},
-    plan::{Aftermath, Plan},
+    keys::fault_budget,
+    plan::{Aftermath, Plan, Set, quorum_in, spare_in},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Beside a quorum and on good links, a node has joined and caught up after this long.
 const JOINS_WITHIN: Millis = 20_000;
+
+/// The occupied seats, and how many of them lie.
+#[derive(Default)]
+struct Seated {
+    set: Set,
+    liars: usize,
+}
 
 /// The honest machines that have lost something, and have not caught up since.
 #[derive(Default)]
@@ -39,19 +46,26 @@ impl Account {
 
     /// Whether the machines with their own records are no quorum, and those that have `joined` and
     /// kept running leave one among the rest. Nothing tells that from a rollback whose witnesses are gone.
-    fn needs_trust(&self, plan: &Plan, running: &[usize], joined: usize) -> bool {
-        let quorum = quorum_of(plan.validators);
+    fn needs_trust(&self, Seated { set, .. }: &Seated, running: &[usize], joined: usize) -> bool {
         let intact = running.iter().filter(|machine| !self.in_doubt.contains(machine));
-        intact.count() < quorum && joined <= usize::from(plan.validators) - quorum
+        intact.count() < quorum_in(set) && joined <= spare_in(set)
     }
 
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and
     /// the faulty together number under `2q - n`. If it has lost its record too, others must vouch.
-    fn is_quorum_up(&self, plan: &Plan, running: &[usize], joined: usize) -> bool {
-        let faulty = plan.liars() + self.behind.union(&self.forgetful).count();
-        let all_count = faulty <= fault_budget(plan.validators);
+    fn is_quorum_up(
+        &self,
+        seated @ Seated { set, liars }: &Seated,
+        running: &[usize],
+        joined: usize,
+    ) -> bool {
+        let has_lost = |&&seat: &&_| {
+            [&self.behind, &self.forgetful].iter().any(|it| it.contains(&usize::from(seat)))
+        };
+        let faulty = liars + set.iter().filter(has_lost).count();
+        let all_count = faulty <= fault_budget(set.len() as u16);
         let up = running.iter().filter(|machine| all_count || !self.behind.contains(machine));
-        up.count() >= quorum_of(plan.validators) && !self.needs_trust(plan, running, joined)
+        up.count() >= quorum_in(set) && !self.needs_trust(seated, running, joined)
     }
 }
 
@@ -59,6 +73,7 @@ impl Account {
 /// say they are `serving` sooner than the plan demands are held to that as well.
 #[derive(Default)]
 pub struct Losses {
+    seated: Seated,
     planned: Account,
     claimed: Account,
     /// Those that must have joined by the plan, and have run ever since.
@@ -69,8 +84,19 @@ pub struct Losses {
 
 impl Losses {
     pub fn new(plan: &Plan) -> Self {
-        let joined = (0..plan.hosts.len()).filter(|_| plan.do_all_start()).collect();
-        Self { joined, ..Self::default() }
+        let joined = (0..plan.course.founders().into()).filter(|_| plan.do_all_start()).collect();
+        Self { joined, ..Self::among(plan, &plan.course.0[0]) }
+    }
+
+    /// None has lost anything, and none has joined.
+    pub fn among(plan: &Plan, set: &Set) -> Self {
+        let mut losses = Self::default();
+        losses.enter(plan, set);
+        losses
+    }
+
+    pub fn enter(&mut self, plan: &Plan, set: &Set) {
+        self.seated = Seated { set: set.clone(), liars: plan.liars_in(set) };
     }
 
     pub fn crashed(&mut self, machine: usize, aftermath: Aftermath) {
@@ -94,8 +120,9 @@ impl Losses {
     }
 
     /// `unhindered` are the honest machines that the plan lets run on good links and disks.
-    pub fn pass_time(&mut self, plan: &Plan, unhindered: &[usize], now: Millis) {
-        let is_up = self.planned.is_quorum_up(plan, unhindered, self.joined_among(unhindered));
+    pub fn pass_time(&mut self, unhindered: &[usize], now: Millis) {
+        let is_up =
+            self.planned.is_quorum_up(&self.seated, unhindered, self.joined_among(unhindered));
         self.able_since.retain(|machine, _| is_up && unhindered.contains(machine));
         for &machine in unhindered.iter().filter(|_| is_up) {
             if now >= *self.able_since.entry(machine).or_insert(now) + JOINS_WITHIN {
@@ -127,14 +154,14 @@ impl Losses {
         &self.claimed.behind
     }
 
-    pub fn needs_trust(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
-        self.planned.needs_trust(plan, running, self.joined_among(running))
-            && self.claimed.needs_trust(plan, running, serving)
+    pub fn needs_trust(&self, running: &[usize], serving: usize) -> bool {
+        self.planned.needs_trust(&self.seated, running, self.joined_among(running))
+            && self.claimed.needs_trust(&self.seated, running, serving)
     }
 
-    pub fn is_quorum_up(&self, plan: &Plan, running: &[usize], serving: usize) -> bool {
-        self.planned.is_quorum_up(plan, running, self.joined_among(running))
-            || self.claimed.is_quorum_up(plan, running, serving)
+    pub fn is_quorum_up(&self, running: &[usize], serving: usize) -> bool {
+        self.planned.is_quorum_up(&self.seated, running, self.joined_among(running))
+            || self.claimed.is_quorum_up(&self.seated, running, serving)
     }
 }
 
@@ -152,16 +179,14 @@ mod tests {
         // One at a time, as the guide says.
         for (machine, at) in [(0, 10_000), (1, 40_000), (2, 70_000)] {
             losses.crashed(machine, Aftermath::EmptyMachine);
-            assert!(losses.is_quorum_up(&plan, &running, NONE_READY));
-            assert!(!losses.needs_trust(&plan, &running, NONE_READY));
-            [at, at + JOINS_WITHIN]
-                .into_iter()
-                .for_each(|now| losses.pass_time(&plan, &running, now));
+            assert!(losses.is_quorum_up(&running, NONE_READY));
+            assert!(!losses.needs_trust(&running, NONE_READY));
+            [at, at + JOINS_WITHIN].into_iter().for_each(|now| losses.pass_time(&running, now));
         }
 
         losses.crashed(0, Aftermath::EmptyMachine);
         losses.crashed(1, Aftermath::PowerCut);
-        [100_000, 200_000].into_iter().for_each(|now| losses.pass_time(&plan, &running, now));
-        assert!(!losses.is_quorum_up(&plan, &running, 1) && losses.needs_trust(&plan, &running, 1));
+        [100_000, 200_000].into_iter().for_each(|now| losses.pass_time(&running, now));
+        assert!(!losses.is_quorum_up(&running, 1) && losses.needs_trust(&running, 1));
     }
 }

@@ -1,6 +1,9 @@
 //! All history stays with the validators, however fast their seats are given away.
 
-use crate::keys::Keys;
+use crate::{
+    keys::Keys,
+    plan::{Plan, Set, quorum_in, spare_in},
+};
 use anyhow::{Result, ensure};
 use lattice_protocol::{Committee, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,27 +27,31 @@ impl Reach {
     }
 
     pub fn changes_hands(&mut self, seat: ValidatorId) {
+        self.fetched.remove(&seat);
         self.held.remove(&seat);
     }
 
     /// A leaver with so many verdicts has been told that it may delete them.
-    pub fn check_departure(&self, keys: &Keys, verdicts: u64) -> Result<()> {
-        let holders = self.held.values().filter(|&&held| held >= verdicts).count();
+    pub fn check_departure(&self, plan: &Plan, set: &Set, verdicts: u64) -> Result<()> {
+        let holders = set.iter().filter(|seat| self.held.get(seat) >= Some(&verdicts)).count();
         ensure!(
-            holders >= keys.quorum(),
+            holders + plan.liars_in(set) >= quorum_in(set),
             "reach: a leaver may go, and {holders} hold its {verdicts} verdicts"
         );
         Ok(())
     }
 
     /// A quorum of those seated must have it all, so that honest ones that are up do.
-    pub fn check(&self, keys: &Keys, seated: &Committee) -> Result<()> {
-        let lacks =
-            |&seat: &ValidatorId| keys.is_newcomers(seated, seat) && !self.fetched.contains(&seat);
-        let lacking: Vec<_> = (0..keys.validators()).filter(lacks).collect();
+    pub fn check(&self, (plan, keys): (&Plan, &Keys), seated: &Committee, set: &Set) -> Result<()> {
+        // What a liar's machine holds is not read.
+        let is_new = |seat| {
+            keys.is_newcomers(seated, seat) || !(keys.is_founder(seat) || plan.is_liar(seat))
+        };
+        let lacks = |&&seat: &&ValidatorId| is_new(seat) && !self.fetched.contains(&seat);
+        let lacking: Vec<_> = set.iter().filter(lacks).collect();
         let era = seated.era();
         ensure!(
-            lacking.len() + keys.quorum() <= keys.validators().into(),
+            lacking.len() <= spare_in(set),
             "reach: seats {lacking:?} lack history in era {era}"
         );
         Ok(())

@@ -30,7 +30,7 @@ impl Liar {
                         Entry::Reading(reading) => &mut reading.message.validator,
                         _ => continue,
                     };
-                    *author = self.rng.random_range(0..self.keys.validators());
+                    *author = self.rng.random_range(0..self.seats().id_space() as u16);
                 }
             }
             _ => {}

@@ -58,7 +58,7 @@ impl Liar {
             Message::Ordering(ordering::Message::Vote(vote)) => self.count(from, vote),
             Message::Ordering(ordering::Message::Proposal { proposal, .. })
                 // Another liar may have garbled it.
-                if proposal.leader() < self.keys.validators() =>
+                if self.seats().contains(proposal.leader()) =>
             {
                 let ballot = *proposal.ballot();
                 let leader = vec![proposal.leader()];
@@ -78,10 +78,11 @@ impl Liar {
 
     /// Adds the gang's votes to any ballot that they complete, and shows the result to its signers.
     fn count(&mut self, from: ValidatorId, vote: &Vote) {
-        let (ballot, gang) = (vote.ballot, &self.lies.gang);
+        let (ballot, seats) = (vote.ballot, self.seats());
+        let gang = Vec::from_iter(self.lies.gang.iter().copied().filter(|&it| seats.contains(it)));
         let votes = self.double_signer.votes.entry(ballot).or_default();
         let is_new = !gang.contains(&from) && votes.insert(from, vote.signature).is_none();
-        if !is_new || votes.len() + gang.len() != self.keys.quorum() {
+        if !is_new || votes.len() + gang.len() != seats.quorum() {
             return;
         }
         let sign =

@@ -10,10 +10,10 @@ use double_signing::DoubleSigner;
 use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
-use lattice_protocol::{Entry, Finding, ValidatorId, VoteKind};
+use lattice_protocol::{Entry, Finding, Seats, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 const REMEMBERED: usize = 256;
 /// A flooder adds messages to this share of its own.
@@ -113,6 +113,7 @@ impl Lies {
 
 pub struct Liar {
     keys: Arc<Keys>,
+    seats: watch::Receiver<Seats>,
     signer: Signer,
     lies: Lies,
     rng: Rng,
@@ -129,7 +130,27 @@ impl Liar {
     pub fn new(keys: Arc<Keys>, me: ValidatorId, lies: Lies, rng: Rng) -> Self {
         let (heard, double_signer, waiting, hoarded) = <_>::default();
         let signer = Signer { me, secret: keys.secret(me).clone(), network: *keys.network() };
-        Self { keys, signer, lies, rng, heard, flooded: None, double_signer, waiting, hoarded }
+        let (_, seats) = watch::channel(keys.committee.seats().clone());
+        Self {
+            keys,
+            seats,
+            signer,
+            lies,
+            rng,
+            heard,
+            flooded: None,
+            double_signer,
+            waiting,
+            hoarded,
+        }
+    }
+
+    pub fn following(self, seats: watch::Receiver<Seats>) -> Self {
+        Self { seats, ..self }
+    }
+
+    fn seats(&self) -> Seats {
+        self.seats.borrow().clone()
     }
 
     fn plays(&self, trick: Trick) -> bool {
@@ -137,7 +158,7 @@ impl Liar {
     }
 
     fn others(&self) -> Vec<ValidatorId> {
-        (0..self.keys.validators()).filter(|&peer| peer != self.signer.me).collect()
+        self.seats().ids().filter(|&peer| peer != self.signer.me).collect()
     }
 
     fn some_of(&mut self, mut peers: Vec<ValidatorId>) -> Vec<ValidatorId> {

@@ -39,7 +39,7 @@ impl Liar {
         let Message::Ordering(ordering::Message::Proposal { proposal, .. }) = &message else {
             return vec![(to, message)];
         };
-        let (others, share) = (self.others(), usize::from(self.keys.validators()).isqrt() + 1);
+        let (others, share) = (self.others(), self.seats().count().isqrt() + 1);
         let again = (0..RESENDS).map(|_| {
             let relay_to = others.sample(&mut self.rng, share).copied().collect();
             let proposal = proposal.clone();

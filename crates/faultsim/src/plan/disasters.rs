@@ -50,7 +50,7 @@ struct Cast {
 }
 
 impl Plan {
-    pub(super) fn disaster(seed: u64) -> Self {
+    pub(super) fn disaster(seed: u64, sizes: Option<&[u16]>) -> Self {
         let rng = &mut Rng::seed_from_u64(seed);
         let theme = match seed % 8 {
             0 => Theme::Exodus,
@@ -58,7 +58,7 @@ impl Plan {
             2..=4 => Theme::GivenUp,
             _ => Theme::Witnessed,
         };
-        let validators = *SIZES.choose(rng).expect("sizes");
+        let validators = *sizes.unwrap_or(&SIZES).choose(rng).expect("sizes");
         let hosts = draw_hosts(Style::Disaster, validators, rng);
         let cast = Cast::draw(theme, validators, rng);
         let reforms = draw_reforms(theme, validators, &cast, rng);
@@ -84,7 +84,9 @@ impl Plan {
         draw.torn_records(&plan.healed);
         plan.faults = draw.in_order();
         plan.version = if (seed / 8).is_multiple_of(4) { SEEDED_VERSION } else { PROTOCOL_VERSION };
-        Self { style: Style::Disaster, ..plan }
+        let is_kept = matches!(theme, Theme::Witnessed | Theme::Exodus);
+        let sure_witness = is_kept.then_some(cast.witnesses[0] as ValidatorId);
+        Self { style: Style::Disaster, sure_witness, ..plan }
     }
 }
 

@@ -1,5 +1,6 @@
 //! All that will go wrong in a run, drawn from its seed.
 
+mod course;
 mod disasters;
 mod ending;
 mod faults;
@@ -9,6 +10,8 @@ mod reforms;
 mod shrinking;
 mod traffic;
 
+use course::RESIZING_SEEDS;
+pub use course::{Course, Set, quorum_in, spare_in};
 use disasters::DISASTERS_FROM_SEED;
 pub use limit::Relapse;
 use lost_records::HISTORY_BY;
@@ -40,7 +43,9 @@ pub const FOR_GOOD: Millis = 10_000_000;
 pub struct Plan {
     pub(crate) seed: u64,
     pub(crate) style: Style,
+    /// How many seats are ever occupied.
     pub(crate) validators: u16,
+    pub(crate) course: Course,
     /// Of the genesis file.
     pub(crate) version: u16,
     /// Whether a machine hears only at its own address, and moves. If not, at all of its seat's.
@@ -64,6 +69,8 @@ pub struct Plan {
     pub(crate) last_blocks: Vec<(Millis, Kind)>,
     /// Each with the time from which operators ask for it.
     pub(crate) reforms: Vec<(Millis, Reform)>,
+    /// The seat that gets through in time after a disaster, if no history is given up.
+    pub(crate) sure_witness: Option<ValidatorId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -248,8 +255,13 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
+        if RESIZING_SEEDS.contains(&seed) { Self::resizing(seed) } else { Self::drawn(seed, None) }
+    }
+
+    /// `sizes` take the place of the usual ones.
+    fn drawn(seed: u64, sizes: Option<&[u16]>) -> Self {
         if (DISASTERS_FROM_SEED..UNSTAKED_FROM_SEED).contains(&seed) {
-            return Self::disaster(seed);
+            return Self::disaster(seed, sizes);
         }
         let mut rng = Rng::seed_from_u64(seed);
         let style = match seed % 64 {
@@ -264,7 +276,7 @@ impl Plan {
             _ if seed % 16 == 7 => Style::SlowLog,
             _ => Style::Chaos,
         };
-        let sizes = if style == Style::Hunt { &HUNTED_SIZES[..] } else { &SIZES };
+        let sizes = if style == Style::Hunt { &HUNTED_SIZES } else { sizes.unwrap_or(&SIZES) };
         let validators = *sizes.choose(&mut rng).expect("sizes");
         let hosts = draw_hosts(style, validators, &mut rng);
         let heal_at = rng.random_range(match style {
@@ -304,6 +316,7 @@ impl Plan {
             seed: 0,
             style: Style::Calm,
             validators,
+            course: Course::fixed(validators),
             version: SEEDED_VERSION,
             has_sites: false,
             hosts: (0..validators).map(Host::honest).collect(),
@@ -315,15 +328,14 @@ impl Plan {
             traffic: Traffic::default(),
             last_blocks: Kind::ALL.map(|kind| (0, kind)).into(),
             reforms: Vec::new(),
+            sure_witness: None,
         }
     }
 
     /// Its movers really move, and its leavers run on at their own addresses.
     pub(crate) fn with_sites(mut self) -> Self {
-        for &(_, reform) in &self.reforms {
-            if let Reform::Reseat(seat) = reform {
-                self.hosts.push(Host { is_leaver: true, ..self.hosts[usize::from(seat)].clone() });
-            }
+        for (_, seat) in self.successions() {
+            self.hosts.push(Host { is_leaver: true, ..self.hosts[usize::from(seat)].clone() });
         }
         Self { has_sites: true, ..self }
     }
@@ -344,6 +356,10 @@ impl Plan {
         (0..self.validators).filter(|&validator| self.is_liar(validator)).count()
     }
 
+    pub(crate) fn liars_in(&self, set: &Set) -> usize {
+        set.iter().filter(|&&seat| self.is_liar(seat)).count()
+    }
+
     pub(crate) fn is_liar(&self, validator: ValidatorId) -> bool {
         self.hosts[usize::from(validator)].lies.is_some()
     }
@@ -358,7 +374,7 @@ impl Host {
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { style, validators, heal_at, healed, liars_stay, .. } = self;
-        writeln!(f, "{style:?} among {validators} validators")?;
+        writeln!(f, "{style:?} among {validators} validators, {:?}", self.course)?;
         for (machine, Host { validator, lies, .. }) in self.hosts.iter().enumerate() {
             if let Some(Lies { tricks, .. }) = lies {
                 writeln!(f, "machine {machine} lies as validator {validator}: {tricks:?}")?;

@@ -24,6 +24,8 @@ pub enum Reform {
     RetireShard(u16),
     /// By this amount, unless the seat has changed hands first.
     Stake(ValidatorId, i64),
+    /// To this set of the course, once the step before has passed.
+    Resize(usize),
 }
 
 impl Plan {
@@ -69,6 +71,20 @@ impl Plan {
             }
         }
         self
+    }
+
+    /// The seats that get a second operator, each with the time from which that one's machine runs.
+    pub(crate) fn successions(&self) -> Vec<(Millis, ValidatorId)> {
+        let seats = |reform| match reform {
+            Reform::Reseat(seat) => vec![seat],
+            Reform::Resize(step) => {
+                let is_used = |&seat: &ValidatorId| self.course.is_vacated_before(step, seat);
+                self.course.added_in(step).filter(is_used).collect()
+            }
+            _ => Vec::new(),
+        };
+        let timed = |&(from, reform)| seats(reform).into_iter().map(move |seat| (from, seat));
+        self.reforms.iter().flat_map(timed).collect()
     }
 
     /// What a scenario needs in order to plan the blocks of a new shard.

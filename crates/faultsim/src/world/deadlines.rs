@@ -5,7 +5,7 @@ use crate::{
     Millis,
     checks::{Debt, HOPELESS, PROMISED},
     clients::Made,
-    plan::Style,
+    plan::{Style, quorum_in},
     process::Process,
 };
 use anyhow::{Result, ensure};
@@ -27,10 +27,7 @@ impl World<'_> {
             };
             let serving = self.healed.iter().filter(serves).count();
             // Once they are owed they stay so, whichever seats go to new operators.
-            if is_owed
-                || debt.has_begun()
-                || self.losses.is_quorum_up(self.plan, &self.healed, serving)
-            {
+            if is_owed || debt.has_begun() || self.losses.is_quorum_up(&self.healed, serving) {
                 if !debt.has_begun() {
                     self.summary.backlog_ms = self.backlog();
                 }
@@ -56,7 +53,7 @@ impl World<'_> {
     }
 
     fn backlog(&self) -> Millis {
-        let lane_ms = self.load.lane_time(self.undecided(), &self.healed);
+        let lane_ms = self.load.lane_time(self.undecided(), &self.healed, quorum_in(&self.set));
         tracing::info!(ms = self.now, lane_ms, "verdicts are owed");
         lane_ms
     }
@@ -114,7 +111,7 @@ impl World<'_> {
         // Backers here vouch for anything. Where most validators have, the rest rightly keep silent.
         let is_outvoted = |verdict: &Verdict| {
             let vouches = verdict.reports.iter().filter(|report| report.role == Role::Backer);
-            2 * vouches.count() > usize::from(self.plan.validators)
+            2 * vouches.count() > self.history.eras.judges_of(verdict).len()
         };
         let mut verdicts =
             self.history.verdicts.iter().filter(|v| v.reason == Some(Reason::Disputed));

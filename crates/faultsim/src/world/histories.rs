@@ -34,7 +34,7 @@ impl World<'_> {
         // The notarized batches beyond it may be the old line's or a holder's, so they are read anew.
         self.branch(from.continued(anchor)?, Some(header))?;
         self.conduct.forget_votes();
-        self.losses = <_>::default();
+        self.losses = Losses::among(self.plan, &self.set);
         for &index in members {
             if self.machines[index].anchor([0; 32])?.is_none_or(|own| *own.last_header() != last) {
                 self.losses.lags(index);
@@ -103,6 +103,7 @@ impl World<'_> {
         self.keys = Arc::new(keys);
         tracing::info!(ms = self.now, ?anchor, "another history begins");
         self.given_up.push(std::mem::replace(&mut self.history, next));
+        self.follow_seats();
         self.conduct.forget_batches();
         let is_lost = |block: &_| !self.history.decided.contains_key(block);
         self.clients.send_again(&self.keys, is_lost, self.now);

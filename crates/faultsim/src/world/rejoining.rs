@@ -1,7 +1,10 @@
 //! What operators do when a network waits for nodes that are intact, as `docs/recovery.md` says.
 
 use super::{Outcome, World};
-use crate::Millis;
+use crate::{
+    Millis,
+    plan::{quorum_in, spare_in},
+};
 use anyhow::Result;
 use lattice_node::Wait;
 
@@ -20,24 +23,21 @@ impl World<'_> {
                 is_good && is_quick && machine.is_member(&self.keys) && machine.serving().is_some()
             };
             let unhindered = Vec::from_iter((0..self.machines.len()).filter(is_unhindered));
-            self.losses.pass_time(self.plan, &unhindered, self.now);
+            self.losses.pass_time(&unhindered, self.now);
         }
     }
 
     /// Some honest machine holds all history. They do nothing if the network must go on without them.
     pub(super) fn help_if_too_few_are_intact(&mut self) -> Result<Outcome> {
         let serving = self.healed.iter().filter(|&&index| self.is_ready(index)).count();
-        if !self.losses.needs_trust(self.plan, &self.healed, serving)
-            && !self.have_too_many_strayed()
-        {
+        if !self.losses.needs_trust(&self.healed, serving) && !self.have_too_many_strayed() {
             return Ok(Outcome::Waited);
         }
         self.pass(WATCHED_FOR)?;
-        let (healed, quorum) = (self.healed.clone(), self.keys.quorum());
+        let healed = self.healed.clone();
         let mut whole = healed.clone();
         whole.retain(|&index| self.losses.has_all_its_votes(index));
-        if self.have_too_many_strayed() || whole.len() <= usize::from(self.plan.validators) - quorum
-        {
+        if self.have_too_many_strayed() || whole.len() <= spare_in(&self.set) {
             self.give_up(&healed)?;
             return Ok(Outcome::Continued);
         }
@@ -58,7 +58,7 @@ impl World<'_> {
             let wait = self.machines[index].serving().and_then(|process| process.handle.wait());
             matches!(wait, Some(Wait::Strayed)) && self.losses.has_gone_back(index)
         };
-        self.healed.len() - self.healed.iter().filter(has_strayed).count() < self.keys.quorum()
+        self.healed.len() - self.healed.iter().filter(has_strayed).count() < quorum_in(&self.set)
     }
 
     fn is_ready(&self, index: usize) -> bool {

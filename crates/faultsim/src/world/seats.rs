@@ -6,7 +6,7 @@ use crate::{
     address::Site,
     ambush::ending_era,
     machine::Machine,
-    plan::{Aftermath, Reform, Style},
+    plan::{Aftermath, Style, spare_in},
     process::Process,
 };
 use anyhow::Result;
@@ -24,10 +24,8 @@ impl World<'_> {
             let faults = self.ambush.faults(&self.machines, &mut self.rng, self.now);
             faults.iter().try_for_each(|fault| self.inflict(fault))?;
         }
-        for &(from, reform) in &self.plan.reforms {
-            if let Reform::Reseat(seat) = reform
-                && self.now == from.next_multiple_of(STEP)
-            {
+        for (from, seat) in self.plan.successions() {
+            if self.now == from.next_multiple_of(STEP) {
                 self.machines[usize::from(seat)].start_successor();
             }
         }
@@ -60,6 +58,22 @@ impl World<'_> {
         Ok(())
     }
 
+    /// The checks count only the machines whose seats are occupied.
+    pub(super) fn follow_seats(&mut self) {
+        let set = self.history.eras.latest_set();
+        if set != self.set {
+            tracing::info!(ms = self.now, ?set, "the seats have changed");
+        }
+        if !set.is_subset(&self.set) {
+            self.swapped_at = self.now;
+        }
+        self.machines.iter_mut().for_each(|it| it.is_seated = set.contains(&it.host.validator));
+        self.healed = self.kept_up.clone();
+        self.healed.retain(|&index| self.machines[index].is_seated);
+        self.losses.enter(self.plan, &set);
+        self.set = set;
+    }
+
     /// A hold can put a change off until all blocks have their verdicts, and the run must still try it.
     pub(super) fn await_first_handover(&mut self) -> Result<()> {
         let until = self.now + crate::checks::PROMISED;
@@ -84,7 +98,7 @@ impl World<'_> {
         let Some(Wait::Key { era }) = old.and_then(|old| old.handle.wait()) else { return false };
         let knows = |process: &&Process| process.handle.succession().current().era() >= era;
         let members = self.machines.iter().filter(|machine| machine.is_member(&self.keys));
-        let spare = usize::from(self.plan.validators) - self.keys.quorum();
+        let spare = spare_in(&self.set);
         machine.is_member(&self.keys)
             && machine.is_steady()
             && members.filter_map(Machine::serving).filter(knows).count() - 1 > spare
@@ -103,7 +117,7 @@ impl World<'_> {
             self.readers.swap(index, room);
         }
         self.machines[index].swap(self.now);
-        if self.plan.has_sites && self.now >= self.plan.heal_at && !self.healed.contains(&index) {
+        if self.plan.has_sites && self.now >= self.plan.heal_at && !self.kept_up.contains(&index) {
             self.machines[index].settle(false, self.now);
         }
         self.reach.changes_hands(seat);
@@ -114,12 +128,13 @@ impl World<'_> {
     /// A leaver deletes its folder as soon as its node says that this is safe.
     fn depart_if_told(&mut self, index: usize) -> Result<()> {
         let machine = &mut self.machines[index];
-        let leaver = machine.serving().filter(|_| machine.host.is_leaver && machine.is_steady());
+        let has_left = machine.is_honest() && (machine.host.is_leaver || !machine.is_seated);
+        let leaver = machine.serving().filter(|_| has_left && machine.is_steady());
         if leaver.and_then(|it| it.handle.departure()).is_some_and(|it| it.is_safe()) {
             tracing::info!(ms = self.now, machine = index, "a leaver deletes its folder");
             machine.depart();
             self.summary.departures += 1;
-            self.reach.check_departure(&self.keys, self.readers[index].verdicts)?;
+            self.reach.check_departure(self.plan, &self.set, self.readers[index].verdicts)?;
         }
         Ok(())
     }
