@@ -12,7 +12,7 @@ use crate::{
 use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
-use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
+use lattice_node::{FoundSeat, Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
@@ -75,7 +75,7 @@ pub fn run<E: Executor>(
         let record = signing_record::place(&config, committee.id())?;
         let known = consult_folder((&config, &record), &committee, &secrets, may_write);
         let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
-        place(&config, known, &secrets).map(|(secret, listen)| (record, secret, listen))
+        place(&config, &committee, known, &secrets).map(|(secret, listen)| (record, secret, listen))
     };
     let mut withdrawal = None;
     if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
@@ -124,8 +124,9 @@ pub fn run<E: Executor>(
             TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
-        let succession =
-            find_seat(&committee, &secret, disk.clone(), signing.clone(), &mut *socket).await?;
+        let (folder, record) = (disk.clone(), signing.clone());
+        let FoundSeat { succession, is_new } =
+            find_seat(&committee, &secret, folder, record, &mut *socket, rand::random()).await?;
         let me = succession.seat_of(&key).expect("it returns once the key has a seat");
         let owner = Owner { network: *committee.id(), validator: me };
         owner.check(&*disk)?;
@@ -147,6 +148,7 @@ pub fn run<E: Executor>(
                 committee,
                 secret,
                 keyring: Some(Box::new(KeyFiles::beside(&config.key))),
+                is_new,
                 disk,
                 signing,
                 socket,
@@ -219,6 +221,7 @@ fn consult_folder(
 /// the node finds the present one beside it.
 fn place(
     config: &Config,
+    genesis: &Committee,
     (known, seat_of_folder): (Arc<Committee>, Option<ValidatorId>),
     secrets: &[Secret],
 ) -> anyhow::Result<(Secret, SocketAddr)> {
@@ -229,8 +232,12 @@ fn place(
         Some((&secrets[0], seat))
     };
     if let Some((secret, me)) = secrets.iter().find_map(seat_of).or_else(recalled) {
-        let advertised = &known.genesis().validators[usize::from(me)].address;
-        return Ok((secret.clone(), config.listen.map_or_else(|| loopback(advertised), Ok)?));
+        let advertised = || {
+            let member = known.member(me).or(genesis.member(me));
+            let member = member.with_context(|| format!("seat {me} has no address: give --listen"));
+            loopback(&member?.address)
+        };
+        return Ok((secret.clone(), config.listen.map_or_else(advertised, Ok)?));
     }
     let (key, genesis) = (config.key.display(), config.genesis.display());
     ensure!(

@@ -227,8 +227,9 @@ impl<'a> Upgrade<'a> {
         }
         let mut socket = UdpSocket::bind(from, self.genesis.genesis())?;
         let (stranger, record) = (Secret::generate(), Arc::<MemorySigningDisk>::default());
+        let (disk, seed) = (scratch.clone(), rand::random());
         let asking =
-            lattice_node::find_seat(self.genesis, &stranger, scratch.clone(), record, &mut socket);
+            lattice_node::find_seat(self.genesis, &stranger, disk, record, &mut socket, seed);
         // Its advice is for a newcomer.
         let asking = asking.with_subscriber(NoSubscriber::new());
         let proof = async {

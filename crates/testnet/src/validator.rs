@@ -127,6 +127,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
+            is_new: false,
             committee,
             disk,
             signing,
