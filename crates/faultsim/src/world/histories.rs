@@ -5,7 +5,7 @@
 
 use super::{Outcome, World};
 use crate::{
-    checks::{History, check_verdicts},
+    checks::{History, Losses, check_verdicts},
     keys::Keys,
     plan::{Aftermath, Relapse},
 };
