@@ -131,6 +131,7 @@ struct World<'a> {
     hunt: Option<Fault>,
     backs_up_era_end: bool,
     crashes_at_era_end: Option<Crash>,
+    crashes_after_handover: Vec<(usize, Crash)>,
     is_patient: bool,
     summary: Summary,
 }
@@ -189,6 +190,7 @@ impl<'a> World<'a> {
             hunt: None,
             backs_up_era_end: false,
             crashes_at_era_end: None,
+            crashes_after_handover: Vec::new(),
             is_patient: false,
             summary: Summary::default(),
         }
@@ -283,6 +285,7 @@ impl<'a> World<'a> {
             Fault::Trust(machine) => self.machines[machine].trust()?,
             Fault::BackupsAsEraEnds => self.backs_up_era_end = true,
             Fault::CrashesAsEraEnds(crash) => self.crashes_at_era_end = Some(crash),
+            Fault::CrashAfterHandover(it, crash) => self.crashes_after_handover.push((it, crash)),
             Fault::GiveUp(ref members) => return self.give_up(members),
             Fault::Adopt(machine) => return self.adopt(machine),
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
@@ -478,6 +481,10 @@ impl<'a> World<'a> {
         }
         let seated = self.history.eras.succession.current().clone();
         if seated.era() > era {
+            for (machine, crash) in self.crashes_after_handover.drain(..) {
+                self.machines[machine].doom(crash, self.now);
+                self.kept_up.retain(|&kept| kept != machine || crash.down_for < FOR_GOOD);
+            }
             self.follow_seats();
             self.reach.check((self.plan, &self.keys), &seated, &self.set)?;
         }

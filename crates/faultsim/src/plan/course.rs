@@ -65,16 +65,16 @@ impl Course {
     }
 
     /// As large a step as the ledger allows, or a smaller one. No seat is vacated twice.
-    fn draw_step(&self, ids: u16, (adds, vacates): (bool, bool), rng: &mut Rng) -> Set {
-        let mut set = self.0.last().expect("the genesis has one").clone();
-        let mut up_to =
-            |most: usize| rng.random_range(1..=2 * most).min(most).min(MAX_MOTION_CHANGES / 2 - 1);
-        let (most_added, most_vacated) = (up_to(set.len() / 2), up_to(spare_in(&set)));
-        let vacant = Vec::from_iter((0..ids).filter(|seat| adds && !set.contains(seat)));
-        let first = set.iter().copied().filter(|&seat| vacates && !self.is_ever_vacated(seat));
-        first.sample(rng, most_vacated).iter().for_each(|seat| _ = set.remove(seat));
-        set.extend(vacant.into_iter().sample(rng, most_added.min(set.len() / 2)));
-        set
+    fn draw_step(&self, ids: u16, grows: bool, rng: &mut Rng) -> Set {
+        let set = self.0.last().expect("the genesis has one");
+        let most = if grows { set.len() / 2 } else { spare_in(set) };
+        // A change of the rules may have to fit beside them.
+        let count = rng.random_range(1..=2 * most).min(most).min(MAX_MOTION_CHANGES - 1);
+        let may_change = |&seat: &ValidatorId| match grows {
+            true => !set.contains(&seat),
+            false => set.contains(&seat) && !self.is_ever_vacated(seat),
+        };
+        set ^ &Set::from_iter((0..ids).filter(may_change).sample(rng, count))
     }
 }
 
@@ -100,7 +100,7 @@ impl Plan {
         let founders = rng.random_range(FEWEST as u16 - 1..=self.validators).max(FEWEST as u16);
         let mut course = Course::fixed(founders);
         for _ in 0..rng.random_range(1..=MOST_STEPS) {
-            let draw = |_| course.draw_step(self.validators, (rng.random(), rng.random()), rng);
+            let draw = |_| course.draw_step(self.validators, rng.random(), rng);
             // A liar's machine would go on lying for the seat's second operator.
             let is_back = |&seat: &ValidatorId| self.is_liar(seat) && course.is_ever_vacated(seat);
             let is_fit = |set: &Set| {
@@ -116,7 +116,7 @@ impl Plan {
     fn draw_growth(&self, rng: &mut Rng) -> Course {
         let mut course = Course::fixed(rng.random_range(FEWEST as u16..self.validators));
         while course.0.iter().all(|set| set.len() < self.validators.into()) {
-            course.0.push(course.draw_step(self.validators, (true, false), rng));
+            course.0.push(course.draw_step(self.validators, true, rng));
         }
         course
     }
@@ -152,7 +152,7 @@ impl Plan {
     fn ask_around_the_backups(&mut self, rng: &mut Rng) {
         let mut before = self.course.0.len() - 1;
         if let Some(witness) = self.sure_witness {
-            let draw = |_| self.course.draw_step(self.validators, (false, true), rng);
+            let draw = |_| self.course.draw_step(self.validators, false, rng);
             let is_fit = |set: &Set| self.is_safe_in(set) && set.contains(&witness);
             let smaller = (0..TRIES).map(draw).find(is_fit);
             match self.course.0[before - 1].contains(&witness) && rng.random() {
@@ -185,13 +185,9 @@ impl Plan {
                 self.traffic.liars.retain(|&seat| !self.healed.contains(&seat.into()));
             }
         }
-        // A seat that is vacated under an open block is missing for it, beside the gang (P7).
         let are_too_many = |gang: &[ValidatorId]| {
-            let next = course.0.iter().skip(1).chain(course.0.last());
-            course.0.iter().zip(next).any(|(set, next)| {
-                let is_faulty = |seat: &&ValidatorId| gang.contains(seat) || !next.contains(seat);
-                set.iter().filter(is_faulty).count() > spare_in(set)
-            })
+            let lying = |set: &Set| gang.iter().filter(|seat| set.contains(seat)).count();
+            course.0.iter().any(|set| lying(set) > spare_in(set))
         };
         while are_too_many(&self.traffic.liars) {
             self.traffic.liars.pop();

@@ -55,7 +55,8 @@ impl Draw<'_> {
             | Style::Hunt
             | Style::SlowLog
             | Style::Backslide
-            | Style::Disaster => (0.0, 0.0),
+            | Style::Disaster
+            | Style::Series => (0.0, 0.0),
         };
         if style == Style::Brink {
             self.add(Fault::Weather(Weather { delay: self.fair.delay, ..MILD }));

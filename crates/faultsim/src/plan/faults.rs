@@ -44,7 +44,8 @@ impl<'a> Draw<'a> {
             | Style::Brink
             | Style::Hardship
             | Style::SlowLog
-            | Style::Disaster => {}
+            | Style::Disaster
+            | Style::Series => {}
             Style::Outage => self.outage(),
             Style::Rolling => self.rolling(end),
             Style::Amnesia => {

@@ -7,6 +7,7 @@ mod faults;
 mod limit;
 mod lost_records;
 mod reforms;
+mod series;
 mod shrinking;
 mod traffic;
 
@@ -16,6 +17,7 @@ use disasters::DISASTERS_FROM_SEED;
 pub use limit::Relapse;
 use lost_records::HISTORY_BY;
 pub use reforms::Reform;
+use series::SERIES_SEEDS;
 pub use traffic::Traffic;
 use traffic::UNSTAKED_FROM_SEED;
 
@@ -97,6 +99,8 @@ pub enum Style {
     Chaos,
     /// Disks go back or are lost while addresses, keys and seats change, and witnesses come late.
     Disaster,
+    /// Outages and holds come in a row.
+    Series,
 }
 
 #[derive(Clone, Debug)]
@@ -153,6 +157,9 @@ pub enum Fault {
     /// This is on its way for all, once one has settled the height before an era's last.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     CrashesAsEraEnds(Crash),
+    /// It strikes as soon as any node shows the next handover.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    CrashAfterHandover(usize, Crash),
     /// Its next start finds only these keys, until all machines are recalled.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Keys(usize, KeyFiles),
@@ -255,7 +262,11 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
-        if RESIZING_SEEDS.contains(&seed) { Self::resizing(seed) } else { Self::drawn(seed, None) }
+        match seed {
+            _ if RESIZING_SEEDS.contains(&seed) => Self::resizing(seed),
+            _ if SERIES_SEEDS.contains(&seed) => Self::series(seed),
+            _ => Self::drawn(seed, None),
+        }
     }
 
     /// `sizes` take the place of the usual ones.
@@ -307,7 +318,7 @@ impl Plan {
         let loses_records = seed % 256 >= 128 || plan.loses_any_records();
         let plan = if loses_records { plan.with_lost_records() } else { plan };
         let may_be_late = plan.is_past_envelope();
-        Self { may_be_late, ..plan.with_traffic() }
+        Self { may_be_late, ..plan.with_traffic(None) }
     }
 
     /// Honest machines with true clocks, and no faults. The lowest numbers are healed.
@@ -403,7 +414,8 @@ fn draw_hosts(style: Style, validators: u16, rng: &mut Rng) -> Vec<Host> {
         | Style::Rolling
         | Style::Hunt
         | Style::SlowLog
-        | Style::Disaster => false,
+        | Style::Disaster
+        | Style::Series => false,
     };
     if !has_faulty {
         return hosts;

@@ -48,8 +48,9 @@ const BLOCKS: [&str; 6] = [
 ];
 
 impl Plan {
-    /// Its own generator leaves the rest of the plan as the seed would have it without.
-    pub(super) fn with_traffic(mut self) -> Self {
+    /// Its own generator leaves the rest of the plan as the seed would have it without. `blocks` take the
+    /// place of those that it draws.
+    pub(super) fn with_traffic(mut self, blocks: Option<&str>) -> Self {
         let rng = &mut Rng::seed_from_u64(self.seed.rotate_left(32) ^ 3);
         let pick = |rng: &mut Rng, choices: &[&'static str]| *choices.choose(rng).expect("choices");
         // A gang is soon caught. Backers who lie whoever they are keep the disputes coming.
@@ -58,7 +59,7 @@ impl Plan {
         let backers = if is_gang { "group = 'liars'\n" } else { "" };
         let declares = pick(rng, &["", "declares = '300ms'"]);
         let mut scenario = vec![
-            pick(rng, &BLOCKS).to_owned(),
+            blocks.unwrap_or(pick(rng, &BLOCKS)).to_owned(),
             invalid(rng.random_range(0.0..3.0), backers),
             slow(1.0, pick(rng, &["4500ms", "8s", "30s"]), &format!("{backers}{declares}")),
         ];

@@ -10,6 +10,7 @@ mod lost_folders;
 mod lost_records;
 mod reforms;
 mod regressions;
+mod resizing;
 
 use crate::{
     Millis, Plan,
