@@ -28,6 +28,8 @@ SETTLED = (200, 409, 422)
 OBJECTED_WORK_S = 0.3
 LIE_PERIOD_S = 0.02
 LONGEST_LIE_S = 4.0
+# A block that is sent so many heights before an era's end is still open then.
+LAST_HEIGHTS = 8
 
 
 @dataclass
@@ -40,6 +42,9 @@ class Traffic:
     hot_shards: int = 0
     back_every: int = 0
     """The backers of one bad block in so many lie for it."""
+    disputes_handovers: bool = False
+    added_seats: int = 0
+    """Beyond the genesis file's. Each has a URL too."""
 
     def period_under(self, rules: Json) -> float:
         runs = rules["backers"] + rules["checkers"]
@@ -75,6 +80,8 @@ class Load:
         self._probe_ns = probe_ns
         self._rules = client.setup.genesis["rules"]
         self._longest_good_s = GOOD_SHARE_OF_BACK_LIMIT * self._rules["back_limit_us"] / 1e6
+        self._shards = list(range(self._rules["shards"]))
+        self._most_liars = self._rules["validators"] - formats.quorum(self._rules)
         self.blocks: list[Json] = []
         """In the form of a run's blocks.jsonl."""
 
@@ -92,6 +99,25 @@ class Load:
             threads[-1].start()
         for thread in threads:
             thread.join()
+
+    def follow_motions(self) -> None:
+        """Sends blocks to the shards that stay open, and lies within the smallest set's third."""
+        client = self._client
+        with ThreadPoolExecutor() as pool:
+            for _ in client.every(0.25):
+                if not (page := client.get(client.pick(), "/v1/motions")):
+                    continue
+                rules, motions = page["coming_rules"], page["motions"]
+                changes = [it for motion in motions for it in motion["motion"]["changes"]]
+                changing = (it.get("add-shard") or it.get("retire-shard") for it in changes)
+                closed = {it["shard"] for it in changing if it}.union(page["retired_shards"])
+                self._shards = sorted(set(range(rules["shards"])) - closed) or self._shards
+                spare = rules["validators"] - formats.quorum(rules)
+                self._most_liars = min(self._most_liars, spare)
+                is_ending = page["height"] + LAST_HEIGHTS >= last_height(page)
+                is_producing = client.now() <= self._traffic.duration_s - LAST_BLOCK_BEFORE_END_S
+                if self._traffic.disputes_handovers and is_ending and is_producing:
+                    pool.submit(self._produce_one, "invalid", is_backed=True)
 
     def object_falsely(self) -> None:
         """A block may be accepted before the objection is in, so each liar may need several."""
@@ -125,7 +151,7 @@ class Load:
         """Vouches for those whom the backing awaits: fixed liars would hardly ever be drawn."""
         client = self._client
         claim_us = self._rules["back_limit_us"] * 3 // 4 // 1000 * 1000 + MADE_UP_MARK_US
-        most = self._rules["validators"] - formats.quorum(self._rules)
+        most = self._most_liars
         liars: list[int] = []
         with ThreadPoolExecutor(max(most, 1)) as pool:
             for _ in client.every(LIE_PERIOD_S):
@@ -141,7 +167,7 @@ class Load:
 
     def _submit(self, truth: str, most_s: float) -> tuple[Json, threading.Thread]:
         """A new block's reference, and the thread that sends it until it is in the log."""
-        shards = range(self._rules["shards"])
+        shards = self._shards
         weights = [HOT_WEIGHT if shard < self._traffic.hot_shards else 1 for shard in shards]
         [shard] = random.choices(shards, weights)
         work, work_s = lengths.longest_within(most_s, self._probe_ns)
@@ -179,6 +205,12 @@ class Load:
             if self._client.now() > deadline:
                 break
         return False
+
+
+def last_height(motions: Json) -> float:
+    """The height with which this page of motions expects the era to end, or infinity."""
+    heights = (it.get("height") or it.get("vacates_after") for it in motions["motions"])
+    return float(min(filter(None, heights), default=math.inf))
 
 
 def _duration(seconds: float) -> Json:

@@ -45,12 +45,13 @@ def record(genesis: Path, folder: Path, urls: Path, target: Path, traffic: Traff
             ),
         )
         load = Load(client, senders, traffic, reference_ns)
+        tasks = [load.produce, load.object_falsely, load.follow_motions]
 
         def has_ended() -> bool:
             overtime = client.now() - traffic.duration_s
             return overtime > LONGEST_DRAIN_S or (overtime > 0 and readers.has_read(load.blocks))
 
-        session.drive(client, readers, senders, has_ended, [load.produce, load.object_falsely])
+        session.drive(client, readers, senders, has_ended, tasks)
         writer.write(End(client.now(), load.blocks))
 
 
@@ -63,8 +64,9 @@ def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
     listed = urls.read_bytes()
     is_wide = listed.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     apis = listed.decode("utf-16" if is_wide else "utf-8-sig", errors="replace").split()
-    if len(apis) != count:
-        raise BadInput(f"{urls} has {len(apis)} URLs, and the genesis {count} validators")
+    if len(apis) != count + traffic.added_seats:
+        added = f", with {traffic.added_seats} to be added" if traffic.added_seats else ""
+        raise BadInput(f"{urls} has {len(apis)} URLs, and the genesis {count} validators{added}")
     for api in apis:
         if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
             raise BadInput(f"{api} in {urls} is not of the form http://HOST:PORT")
@@ -76,7 +78,7 @@ def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
 
 def _fresh_statuses(client: Client) -> Iterator[Json]:
     """The load gets validators slashed, and takes the shards' slots from 1 on."""
-    for node, api in enumerate(client.setup.apis):
+    for node, api in enumerate(client.setup.apis[: len(client.setup.genesis["validators"])]):
         status = client.get(node, "/v1/status")
         if not (status and status["ready"]):
             raise BadInput(f"{api} is not ready: start every node first")

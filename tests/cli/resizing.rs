@@ -1,10 +1,41 @@
-//! Runs the shell blocks of `docs/shards-and-stakes.md` and `docs/work.md` on the network of
-//! `docs/operating.md`.
+//! Runs the shell blocks of `docs/resizing.md`, `docs/shards-and-stakes.md` and `docs/work.md` on the
+//! network of `docs/operating.md`.
 
 use crate::{
     Folder,
-    walkthrough::{follow_the_manual, shell_blocks},
+    walkthrough::{follow_the_manual, follow_the_manual_for, shell_blocks},
 };
+
+#[test]
+fn four_validators_become_ten_and_then_five() {
+    let afterwards = r#"
+        # A leaver starts again with the flags that it always had.
+        kill %4
+        wait %4
+        lattice node --config dave/node.toml 2> dave/log &
+        until lattice status --node 127.0.0.1:7703 | grep "safe to stop"; do sleep 1; done
+        # A seat that the genesis lacks loses its folder, and is needed for the quorum.
+        kill %1 %10
+        wait %1 %10
+        grep "validator 9" seat9/data/lattice-data
+        rm -r seat9/data
+        (cd seat9 && lattice init --key node.key)
+        (cd seat9 && exec lattice node --key node.key --api 127.0.0.1:7709 2> log) &
+        lattice status --node 127.0.0.1:7709 --wait 1m > /dev/null || true
+        lattice submit --key producer/shard0.key --slot 12 --node 127.0.0.1:7709"#;
+    let steps = [shell_blocks("docs/resizing.md"), vec![afterwards.into()]].concat();
+    let printed = follow_the_manual_for(600, &Folder::new(), &steps.join("\n"));
+    for expected in [
+        "validator  9 of 10, ready",
+        "validator  9 of 5, ready",
+        "shard 0, slot 10: accept (final: ",
+        "shard 0, slot 11: accept (final: ",
+        "shard 0, slot 12: accept",
+    ] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+    assert_eq!(printed.matches("it is safe to stop this node").count(), 2, "{printed}");
+}
 
 #[test]
 fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {

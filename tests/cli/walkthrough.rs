@@ -19,8 +19,17 @@ pub fn follow_the_manual(folder: &Folder, extra: &str) -> String {
     follow_the_manual_with(Path::new(LATTICE).parent().unwrap(), folder, extra)
 }
 
+/// For steps that wait for many handovers.
+pub fn follow_the_manual_for(most_seconds: u32, folder: &Folder, extra: &str) -> String {
+    follow(Path::new(LATTICE).parent().unwrap(), most_seconds, folder, extra)
+}
+
 /// With the `lattice` that is in `bin`.
 fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
+    follow(bin, 300, folder, extra)
+}
+
+fn follow(bin: &Path, most_seconds: u32, folder: &Folder, extra: &str) -> String {
     let mut steps = shell_blocks("docs/operating.md");
     steps.insert(steps.len() - 1, extra.into());
     // The only change: a loopback address of its own, so that the manual's ports are free.
@@ -30,7 +39,7 @@ fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
 
     let bin = bin.display();
     let output = Command::new("timeout")
-        .args(["300", "bash", "-ex", "steps.sh"])
+        .args([&most_seconds.to_string(), "bash", "-ex", "steps.sh"])
         .current_dir(&folder.0)
         .env("PATH", format!("{bin}:{}", env::var("PATH").unwrap()))
         .env("LATTICE_NODE", format!("{host}:7700"))
