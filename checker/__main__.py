@@ -80,6 +80,18 @@ def parser() -> argparse.ArgumentParser:
         help="the backers of one bad block in so many lie for it (0: of none)",
     )
     loading.add_argument(
+        "--dispute-handovers",
+        action="store_true",
+        help="backers lie for invalid blocks just before each era ends",
+    )
+    loading.add_argument(
+        "--added-seats",
+        type=int,
+        default=0,
+        metavar="COUNT",
+        help="so many more URLs are those of seats that will be added (0)",
+    )
+    loading.add_argument(
         "--liars",
         type=int,
         nargs="+",
@@ -134,6 +146,8 @@ def main() -> int:
                 arguments.work,
                 arguments.hot_shards,
                 arguments.back_every,
+                arguments.dispute_handovers,
+                arguments.added_seats,
             )
             real_nodes.record(
                 arguments.genesis, arguments.keys, arguments.urls, arguments.file, traffic

@@ -120,14 +120,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         };
         let socket = FaultySocket::new(socket, &everyone.validators, plan, me, clock);
         let (mut socket, disk) = (socket.metered(traffic), Arc::new(FolderDisk::open(&args.data)?));
-        if !is_founder {
-            find_seat(&committee, &keys.in_use(), disk.clone(), signing.clone(), &mut socket)
-                .await?;
-        }
+        let (key, folder, record) = (keys.in_use(), disk.clone(), signing.clone());
+        let seed = rand::random();
+        let is_new = !is_founder
+            && find_seat(&committee, &key, folder, record, &mut socket, seed).await?.is_new;
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
-            is_new: false,
+            is_new,
             committee,
             disk,
             signing,
