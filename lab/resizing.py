@@ -23,7 +23,10 @@ from lab.nodes import BrokenError, Nodes, eventually
 FOUNDERS = 4
 SEATS = 10
 DURATION_S = 270
-LOAD = f"--duration {DURATION_S} --period 0.5 --work 0.03 --back-every 3 --dispute-handovers"
+LOAD = (
+    f"--duration {DURATION_S} --period 0.5 --work 0.03 --back-every 3 --dispute-handovers"
+    f" --added-seats {SEATS - FOUNDERS}"
+)
 DOWN_S = 2.0
 
 
