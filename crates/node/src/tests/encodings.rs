@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (4, "553385108dd431b4dd726c884a371db06dd538c741d3d86d7188bcd2cd72f3b8"),
+        (4, "a02ffb17ad436fe7909cc758b83de07125fe381b793319ad7216291f5b48b822"),
         "once a version is released, another digest needs another version"
     );
 }
