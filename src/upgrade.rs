@@ -74,8 +74,14 @@ impl Args {
 
     /// Returns only in the node's own process, or with an error.
     pub fn leave_if_child(&self, config: &Config) -> anyhow::Result<()> {
-        let child = self.previous.as_ref().zip(self.child_of);
-        child.map_or(Ok(()), |(program, parent)| Err(previous::become_it(program, config, parent)))
+        match (&self.previous, self.child_of) {
+            (Some(program), Some(parent)) => Err(previous::become_it(program, config, parent)),
+            // After the switch it may be gone.
+            (Some(program), None) if !ratchet::has_advanced(&config.data) => {
+                previous::check(program)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

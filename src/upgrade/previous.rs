@@ -11,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+const THIS_PROGRAM: &str = "/proc/self/exe";
 /// Less than this process has after a signal of its own.
 const STOP_AWAITED_FOR: Duration = Duration::from_secs(2);
 
@@ -20,7 +21,7 @@ pub struct Previous(Child);
 impl Previous {
     /// Starts this program again with the same arguments, and that goes on in [`become_it`].
     pub fn start() -> anyhow::Result<Self> {
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = Command::new(THIS_PROGRAM);
         command.args(std::env::args_os().skip(1)).arg(format!("--child-of={}", std::process::id()));
         Ok(Self(command.spawn().context("cannot start the previous release")?))
     }
@@ -47,6 +48,20 @@ impl Drop for Previous {
         }
         _ = self.0.kill().and_then(|()| self.0.wait());
     }
+}
+
+/// This release in the previous one's place would take the files over for good, long before the switch.
+pub fn check(program: &Path) -> anyhow::Result<()> {
+    let version_of = |program: &Path| {
+        let shown = Command::new(program).arg("--version").output();
+        shown.map(|it| it.stdout).with_context(|| format!("cannot run {}", program.display()))
+    };
+    anyhow::ensure!(
+        version_of(program)? != version_of(THIS_PROGRAM.as_ref())?,
+        "{} is of this release, and --previous needs the program that the network runs now",
+        program.display()
+    );
+    Ok(())
 }
 
 /// Only a process itself can ask to end with its parent, and that request outlasts `exec`.

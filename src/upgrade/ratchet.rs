@@ -32,10 +32,14 @@ pub fn check(folder: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+pub fn has_advanced(folder: &Path) -> bool {
+    folder.join(mark_of(THIS_RELEASE)).exists()
+}
+
 /// Call it before this release signs anything.
 pub fn advance(folder: &Path) -> anyhow::Result<()> {
     let mark = folder.join(mark_of(THIS_RELEASE));
-    if mark.exists() {
+    if has_advanced(folder) {
         return Ok(());
     }
     let made = File::create(&mark).and_then(|_| File::open(folder)?.sync_all());

@@ -79,7 +79,7 @@ impl Homes {
     /// That release only leaves a file to show that it ran.
     fn start_with_previous(&mut self, node: usize) {
         self.shell(
-            r"printf '#!/bin/sh\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
+            r"printf '#!/bin/sh -e\n[ $1 = node ]\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
         );
         self.start_with(node, &["--previous", "./previous"]);
     }
@@ -169,6 +169,15 @@ async fn a_prompt_restart_waits_for_the_child_of_the_node_that_was_killed() {
     sleep(Duration::from_secs(3)).await;
     drop(dying_child);
     assert!(homes.runs_previous(0).await);
+}
+
+#[test]
+fn a_previous_program_that_is_missing_or_of_this_release_is_refused_at_once() {
+    let homes = Homes::new();
+    for (program, cause) in [("./gone", "cannot run ./gone"), (LATTICE, "is of this release")] {
+        homes.folder.says(&format!("node {} --previous {program}", homes.flags(0)), 2, cause);
+    }
+    assert!(!homes.folder.path("0/data").exists());
 }
 
 #[tokio::test]
