@@ -1,10 +1,12 @@
 //! The batches that a node holds, and the ledger after each.
 
 mod pile;
+mod replay;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use pile::Pile;
+pub use replay::replay;
 pub use state::State;
 
 use crate::{NodeError, Settled};
