@@ -1,5 +1,9 @@
 //! BLS12-381 signatures in G1 (the proof-of-possession scheme) and certificates made of them.
 
+mod voting_keys;
+
+pub(crate) use voting_keys::VotingKeys;
+
 use crate::{HexBytes, ValidatorId};
 use blst::{
     BLST_ERROR::BLST_SUCCESS,
