@@ -6,7 +6,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::Overlay;
+use super::{Action, Overlay};
 use crate::{Progress, Quorum, is_spare, spares::SPARE_EVERY, spares_in, term_of};
 use lattice_link::timers::ticks;
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -64,6 +64,7 @@ impl Overlay {
         };
         if until > self.rest.called_until {
             self.rest.called_until = until;
+            self.actions.extend(self.is_spare_in(view).then_some(Action::Called));
             self.check_notarization(now);
         }
     }
