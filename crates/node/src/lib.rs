@@ -39,6 +39,7 @@ mod upkeep;
 mod wait;
 
 pub use body::{body_bytes, entries_in};
+pub use chain::replay;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};

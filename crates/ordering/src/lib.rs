@@ -13,6 +13,7 @@ mod overlay;
 mod piece;
 mod shape;
 mod signing_record;
+mod spares;
 mod term;
 mod ticket;
 pub mod timers;
@@ -25,6 +26,7 @@ pub use overlay::{
 pub use piece::{Cut, MAX_PROPOSAL_BYTES, Parcel, Piece, Route};
 pub use shape::{ORDINARY_LINE, Shape};
 pub use signing_record::SigningRecord;
+pub use spares::{is_spare, spares_in};
 pub use term::{TERM_VIEWS, next_term_start, starts_term, term_of};
 pub use ticket::Ticket;
 pub use timers::{LONGEST_TERM_US, TERM_TIMEOUT, VIEW_TIMEOUT};

@@ -10,7 +10,7 @@ use crate::{
     HexBytes, Identity, Member, Motion, Petition, Rules, Seats, Secret, Signature, Signed, Signers,
     Statement, ValidatorId, bls, keys::signed_bytes,
 };
-use blst::{MultiPoint, blst_p2_affine, min_sig};
+use blst::min_sig;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
@@ -57,9 +57,7 @@ pub struct Committee {
     producer_keys: Vec<VerifyingKey>,
     /// Both of those, as the other Ed25519 library takes them.
     dalek_keys: HashMap<VerifyingKey, ed25519::PublicKey>,
-    /// By seat. A vacant one has the point at infinity, which adds nothing to a sum.
-    voting_keys: Vec<min_sig::PublicKey>,
-    voting_key_sum: min_sig::AggregatePublicKey,
+    voting_keys: bls::VotingKeys,
 }
 
 /// An entry's signature, what it should cover, and the error if it does not.
@@ -138,11 +136,6 @@ fn verify_batch<'a, K: BatchVerifier>(
     )
 }
 
-fn sum(keys: impl Iterator<Item = min_sig::PublicKey>) -> Option<min_sig::AggregatePublicKey> {
-    let points: Vec<blst_p2_affine> = keys.map(Into::into).collect();
-    (!points.is_empty()).then(|| points.add().into())
-}
-
 impl Committee {
     /// Checks all but what is slow: see [`Genesis::check_keys`].
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
@@ -169,7 +162,6 @@ impl Committee {
         }
         let producer_keys = genesis.producers.iter().enumerate().map(|key| decode("shard", key));
         let producer_keys = producer_keys.collect::<Result<_, GenesisError>>()?;
-        let voting_key_sum = sum(seats.ids().map(|seat| voting_keys[usize::from(seat)]));
         Ok(Self {
             histories: genesis.histories(),
             era: 0,
@@ -179,8 +171,7 @@ impl Committee {
             signing_keys,
             producer_keys,
             dalek_keys,
-            voting_key_sum: voting_key_sum.expect("at least four validators"),
-            voting_keys,
+            voting_keys: bls::VotingKeys::new(voting_keys),
             seats,
             genesis,
         })
@@ -389,23 +380,12 @@ impl Committee {
         self.seats.has_quorum(&certificate.signers) && self.verify_aggregate(message, certificate)
     }
 
-    /// Sums whichever is fewer: the signers' keys, or the others' keys to take from the total.
+    /// `None` unless there are signers, and each holds a seat.
     fn aggregate_key(&self, signers: &Signers) -> Option<min_sig::PublicKey> {
-        let keys = |signed| {
-            let seats = self.seats.ids().filter(move |&seat| signers.contains(seat) == signed);
-            seats.map(|seat| self.voting_keys[usize::from(seat)])
-        };
-        if signers.as_bytes().len() > Signers::MAX_BYTES || keys(true).count() != signers.count() {
-            return None;
-        }
-        if signers.count() * 2 <= self.seats.count() {
-            return Some(sum(keys(true))?.to_public_key());
-        }
-        let mut key = self.voting_key_sum;
-        if let Some(others) = sum(keys(false)) {
-            key.sub_aggregate(&others);
-        }
-        Some(key.to_public_key())
+        let are_seated = signers.as_bytes().len() <= Signers::MAX_BYTES
+            && signers.count() > 0
+            && signers.iter().all(|seat| self.seats.contains(seat));
+        are_seated.then(|| self.voting_keys.sum_of(signers))
     }
 }
 

@@ -384,6 +384,7 @@ impl Node {
             match action {
                 Action::Send { to, message } => self.network.send(to, Message::Ordering(message)),
                 Action::Hold(batch) => self.hold(batch, now),
+                Action::Called => self.may_advance = true,
                 Action::Advanced(quorum) => {
                     let ballot = quorum.ballot;
                     tracing::debug!(kind = ?ballot.kind, view = ballot.view, "certificate");

@@ -28,6 +28,10 @@ impl Overlay {
     /// Only a finalization of what this node has voted to finalize can tell it nothing else. A second
     /// one for a view is checked at once, so a forgery cannot take the place of the true one.
     pub(super) fn on_lone_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) {
+        let Some(quorum) = self.put_off_notarization(from, quorum, now) else { return };
+        if self.is_spare_in(quorum.ballot.view) {
+            return _ = self.on_quorum(from, quorum, now);
+        }
         let (ballot, Deferred { is_allowed, unchecked }) = (quorum.ballot, &mut self.deferred);
         let own = self.own_votes.get(&(ballot.view, VoteKind::Finalize));
         if *is_allowed

@@ -2,7 +2,7 @@
 
 use super::{Committee, decode_key, used_keys, vacant_key};
 use crate::{Change, Handover, Member, ProofError, ValidatorId, bls};
-use blst::min_sig::{AggregatePublicKey, PublicKey};
+use blst::min_sig::PublicKey;
 use commonware_cryptography::ed25519;
 use commonware_cryptography_curve25519::signing::VerifyingKey;
 use std::{collections::HashSet, mem::take, sync::Arc, thread};
@@ -138,7 +138,6 @@ impl Committee {
         self.genesis.validators.resize_with(id_space, Member::vacant);
         self.former_addresses.resize_with(id_space, Vec::new);
         self.signing_keys.resize_with(id_space, vacant_key);
-        self.voting_keys.resize_with(id_space, PublicKey::default);
         self.dalek_keys.extend(keys.signing.iter().cloned());
         let mut signing = keys.signing.iter().map(|(key, _)| key.clone());
         let mut voting = keys.voting.iter();
@@ -148,7 +147,7 @@ impl Committee {
                 self.used_keys.extend(used_keys((validator, identity)));
                 self.genesis.validators[index].identity = identity.clone();
                 self.signing_keys[index] = signing.next().expect("it was decoded");
-                self.replace_voting_key(index, *voting.next().expect("it was decoded"));
+                self.voting_keys.set(index, *voting.next().expect("it was decoded"));
             } else if let Change::VacateSeat { validator } = *change {
                 self.vacate(validator);
             } else if let Some((shard, key)) = change.new_producer() {
@@ -166,18 +165,12 @@ impl Committee {
         self.era += 1;
     }
 
-    fn replace_voting_key(&mut self, index: usize, new: PublicKey) {
-        let old = std::mem::replace(&mut self.voting_keys[index], new);
-        self.voting_key_sum.add_aggregate(&AggregatePublicKey::from_public_key(&new));
-        self.voting_key_sum.sub_aggregate(&AggregatePublicKey::from_public_key(&old));
-    }
-
     fn vacate(&mut self, validator: ValidatorId) {
         let index = usize::from(validator);
         self.genesis.validators[index] = Member::vacant();
         self.former_addresses[index].clear();
         self.signing_keys[index] = vacant_key();
-        self.replace_voting_key(index, PublicKey::default());
+        self.voting_keys.set(index, PublicKey::default());
     }
 
     fn note_address(&mut self, change: &Change) {

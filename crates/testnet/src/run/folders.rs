@@ -3,6 +3,7 @@
 use crate::records::files;
 use anyhow::{Context, Result, bail};
 use lattice_protocol::ValidatorId;
+use rustix::fs::IFlags;
 use std::{
     fs::{self, File},
     path::{Path, PathBuf, absolute},
@@ -34,6 +35,12 @@ impl Folders {
         if data.canonicalize()? != out.canonicalize()? {
             let lock = File::open(&data)?;
             lock.try_lock().with_context(|| format!("another run is using {}", data.display()))?;
+            if owns_data_folder {
+                // Otherwise ext4 keeps all validators' inodes together, and one that has no journal looks
+                // through every node's deleted stamps for each new one. Other file systems refuse the hint.
+                let flags = rustix::fs::ioctl_getflags(&lock);
+                _ = flags.and_then(|it| rustix::fs::ioctl_setflags(&lock, it | IFlags::TOPDIR));
+            }
             locks.push(lock);
         }
         let folders = Self { out, data, owns_data_folder, _locks: locks };

@@ -4,7 +4,7 @@ mod guards;
 mod holds;
 mod listening;
 mod liveness;
-mod network;
+pub(super) mod network;
 mod pasts;
 mod pieces;
 mod rejoin;
