@@ -29,12 +29,12 @@ impl Overlay {
     /// one for a view is checked at once, so a forgery cannot take the place of the true one.
     pub(super) fn on_lone_quorum(&mut self, from: ValidatorId, quorum: Quorum, now: Instant) {
         let Some(quorum) = self.put_off_notarization(from, quorum, now) else { return };
-        if self.is_spare_in(quorum.ballot.view) {
-            return _ = self.on_quorum(from, quorum, now);
-        }
+        // Whether it may rest in its next turn depends on this finalization.
+        let is_own_turn = self.is_spare_in(quorum.ballot.view);
         let (ballot, Deferred { is_allowed, unchecked }) = (quorum.ballot, &mut self.deferred);
         let own = self.own_votes.get(&(ballot.view, VoteKind::Finalize));
         if *is_allowed
+            && !is_own_turn
             && own.is_some_and(|vote| vote.ballot == ballot)
             && unchecked.last().is_none_or(|(_, last, _)| last.ballot.view < ballot.view)
         {

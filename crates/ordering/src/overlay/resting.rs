@@ -86,7 +86,8 @@ impl Overlay {
     ) -> Option<Quorum> {
         let view = self.progress().view;
         let proposal = self.leaders_proposal(view).map(|held| &held.proposal);
-        let may_wait = proposal.is_some_and(|it| (it.leader(), it.ballot()) == (from, &quorum.ballot))
+        let may_wait = proposal
+            .is_some_and(|it| (it.leader(), it.ballot()) == (from, &quorum.ballot))
             && self.rest.unchecked.as_ref().is_none_or(|(_, it, _)| it.ballot.view < view)
             && self.leader(view + 1) != Some(self.me)
             && self.rests_in(view);
@@ -98,7 +99,11 @@ impl Overlay {
     }
 
     pub(super) fn check_notarization_if_due(&mut self, now: Instant) {
-        if self.rest.unchecked.as_ref().is_some_and(|&(.., at)| now >= at + FINALIZATION_AWAITED_FOR)
+        if self
+            .rest
+            .unchecked
+            .as_ref()
+            .is_some_and(|&(.., at)| now >= at + FINALIZATION_AWAITED_FOR)
         {
             self.check_notarization(now);
         }

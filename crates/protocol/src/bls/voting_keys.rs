@@ -86,8 +86,9 @@ mod tests {
             keys.set(seat, plain[seat]);
             let (share, gap) = ([0.1, 0.7, 1.0][round % 3], rng.random_range(0..60));
             let seats = (0..60).filter(|&seat| plain[usize::from(seat)] != PublicKey::default());
-            let signers: Signers =
-                seats.filter(|it| !(gap..gap + 16).contains(it) && rng.random_bool(share)).collect();
+            let signers: Signers = seats
+                .filter(|it| !(gap..gap + 16).contains(it) && rng.random_bool(share))
+                .collect();
             let mut expected = AggregatePublicKey::from_public_key(&PublicKey::default());
             for signer in signers.iter() {
                 expected.add_public_key(&plain[usize::from(signer)], false).unwrap();

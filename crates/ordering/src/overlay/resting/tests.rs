@@ -115,7 +115,10 @@ fn a_spare_that_is_prodded_to_finalize_first_checks_the_notarization() {
         let actions = log.prod(VoteKind::Finalize, 4);
         let is_blamed = actions.iter().any(|it| matches!(it, Action::Misbehaved { .. }));
         assert_eq!(log.network.votes(), Vec::from_iter(is_true.then_some(finalize(ballot))));
-        assert_eq!((is_blamed, log.network.saved.locked_view()), (!is_true, 3 + u64::from(is_true)));
+        assert_eq!(
+            (is_blamed, log.network.saved.locked_view()),
+            (!is_true, 3 + u64::from(is_true))
+        );
     }
 }
 
