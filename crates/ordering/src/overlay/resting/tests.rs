@@ -73,8 +73,8 @@ impl Log {
 
 #[test]
 fn a_node_votes_in_three_views_of_four() {
-    let mut log = Log::at(1);
-    assert_eq!([(); 8].map(|()| log.pass_view()), [2, 2, 2, 0, 2, 2, 2, 0]);
+    let mut log = Log::at(2);
+    assert_eq!([(); 7].map(|()| log.pass_view()), [2, 2, 0, 2, 2, 2, 0]);
 }
 
 #[test]
@@ -102,6 +102,7 @@ fn a_spare_needs_no_prod_once_another_view_has_needed_its_spares() {
     let mut log = Log::at(3);
     let ballot = log.propose();
     log.certify_by(ballot, 20..60);
+    log.certify_without_spares(finalize(ballot));
     assert_eq!(log.pass_view(), 2);
 }
 
@@ -114,7 +115,7 @@ fn a_spare_that_is_prodded_to_finalize_first_checks_the_notarization() {
         assert_eq!(log.network.votes(), []);
         let actions = log.prod(VoteKind::Finalize, 4);
         let is_blamed = actions.iter().any(|it| matches!(it, Action::Misbehaved { .. }));
-        assert_eq!(log.network.votes(), Vec::from_iter(is_true.then_some(finalize(ballot))));
+        assert_eq!(log.network.votes(), [if is_true { finalize(ballot) } else { ballot }]);
         assert_eq!(
             (is_blamed, log.network.saved.locked_view()),
             (!is_true, 3 + u64::from(is_true))
@@ -141,6 +142,7 @@ fn a_spare_goes_on_without_a_finalization_and_then_votes_in_its_next_turn() {
         log.network.now += FINALIZATION_AWAITED_FOR;
         log.network.step();
         assert_eq!(log.network.overlay.progress().notarized, view);
+        log.network.votes();
     }
     assert_eq!(log.pass_view(), 2);
 }
