@@ -208,6 +208,11 @@ impl World {
                         self.note_notarized(quorum.ballot.view);
                         self.nodes[usize::from(me)].overlay.finalize();
                     }
+                    Action::Called => {
+                        let node = &mut self.nodes[usize::from(me)];
+                        node.overlay.finalize();
+                        node.checking = 0;
+                    }
                     Action::Misbehaved { peer, how } => {
                         assert_eq!(self.setting.fault, Some(Fault::Lying), "{peer} {how}");
                     }
