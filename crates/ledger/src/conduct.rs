@@ -106,23 +106,25 @@ pub(crate) fn marks(rules: &Rules, open: &OpenBlock) -> Vec<(ValidatorId, Mark)>
     // A split block outvotes no one. Nor does missing data: a producer may have given it to only a few.
     let is_clear =
         is_borne_out(rules, open, |id| wins(open.vote(id)) && open.vote(id) != Vote::Unable);
-    let bounds = agreed_bounds(rules, open);
+    let voters = (0..).zip(&open.votes).filter(|(_, vote)| vote.is_cast());
+    let spans = Vec::from_iter(voters.map(|(id, _)| (id, span(rules, open, id))));
+    let bounds = agreed_bounds(rules, open, &spans);
     // Every honest vote is held to this, so it must clear the noisiest machines' tails.
     let wider =
         Bounds { factor: Factor::from_thousandths(bounds.factor.thousandths() * 3 / 2), ..bounds };
-    let mark = |id| {
+    let mark = |&(id, span): &(ValidatorId, Option<Span>)| {
         let vote = open.vote(id);
         let bounds = if loses(vote) { bounds } else { wider };
-        let side = span(rules, open, id).and_then(|it| bounds.excludes(it)).filter(|_| is_clear);
+        let side = span.and_then(|it| bounds.excludes(it)).filter(|_| is_clear);
         let is_invalid = || open.readings.get(&id).is_some_and(|it| it.finding == Finding::Invalid);
         let refutation = side.map(|side| match side {
             Side::TooHigh if !is_invalid() => Refutation::TooLong,
             _ => Refutation::Unexplained,
         });
         let is_outvoted = is_clear && (!wins(vote) || (loses(vote) && side.is_some()));
-        Mark { is_outvoted, class, refutation }
+        (id, Mark { is_outvoted, class, refutation })
     };
-    open.order.seats.ids().filter(|&id| open.vote(id).is_cast()).map(|id| (id, mark(id))).collect()
+    spans.iter().map(mark).collect()
 }
 
 /// The run times that a vote stands for.
@@ -135,16 +137,18 @@ fn span(rules: &Rules, open: &OpenBlock, voter: ValidatorId) -> Option<Span> {
 
 /// Like R2's, with a margin in place of a quorum: liars can be most of those who have voted.
 /// Among few, where silences leave no room for a margin, most of those will do if they are more than can lie.
-fn agreed_bounds(rules: &Rules, open: &OpenBlock) -> Bounds {
-    let spans =
-        Vec::from_iter((0..).take(open.order.seats.id_space()).map(|id| span(rules, open, id)));
-    let least = rules.faulty().max(spans.iter().flatten().count() / 2) + 1;
+fn agreed_bounds(rules: &Rules, open: &OpenBlock, votes: &[(ValidatorId, Option<Span>)]) -> Bounds {
+    let mut places = vec![u16::MAX; open.votes.len()];
+    (0..).zip(votes).for_each(|(place, &(id, _))| places[usize::from(id)] = place);
+    let span_of = |id| votes.get(usize::from(places[usize::from(id)]))?.1;
+    let spans = || votes.iter().filter_map(|&(_, span)| span);
+    let least = rules.faulty().max(spans().count() / 2) + 1;
     let is_agreed = |says: &dyn Fn(Span) -> bool| {
-        let agrees = |id| spans[usize::from(id)].is_some_and(says);
-        open.order.with_margin(REFUTING_MARGIN, agrees).is_some()
-            || spans.iter().flatten().filter(|&&span| says(span)).count() >= least
+        let count = spans().filter(|&span| says(span)).count();
+        count >= least
+            || open.order.has_margin(REFUTING_MARGIN, count, |id| span_of(id).is_some_and(says))
     };
-    let mut ends_us = Vec::from_iter(spans.iter().flatten().map(|span| span.lower_us));
+    let mut ends_us = Vec::from_iter(spans().map(|span| span.lower_us));
     ends_us.sort_unstable();
     let lows = ends_us.partition_point(|&us| is_agreed(&|span| span.lower_us >= us));
     let is_within = |span: Span, us| span.upper_us.is_some_and(|upper_us| upper_us <= us);

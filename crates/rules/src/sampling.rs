@@ -99,8 +99,10 @@ impl From<Draw> for Order {
             let further = u64::from_be_bytes(*word) % (order.len() - place) as u64;
             order.swap(place, place + further as usize);
         }
-        let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
-        order.extend(skipped);
+        if !last.is_empty() {
+            let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
+            order.extend(skipped);
+        }
         Self { validators: order.into(), walks, seats, seed, last }
     }
 }
@@ -123,12 +125,13 @@ impl Order {
     }
 
     /// The length of the shortest prefix, among these `lengths`, in which those who are for have
-    /// `margin` in one walk or are over half of all validators.
-    pub fn prefix_among(
+    /// `margin` in one walk or are over half of all validators. They are at most `most_for`.
+    fn prefix_among(
         &self,
         lengths: RangeInclusive<usize>,
         walk: usize,
         margin: u16,
+        mut most_for: usize,
         is_for: impl Fn(ValidatorId) -> bool,
     ) -> Option<usize> {
         let (list, one) = (&self.walks[walk], i64::from(APPROVAL_WEIGHT));
@@ -137,10 +140,11 @@ impl Order {
         for (len, &validator) in (1..).zip(longest) {
             let is_for = is_for(validator);
             lacking -= i64::from(is_for);
+            most_for -= usize::from(is_for);
             if !list.skips(validator) {
                 short += if is_for { -one } else { list.silence_weight.into() };
             }
-            let left = (longest.len() - len) as i64;
+            let left = most_for.min(longest.len() - len) as i64;
             if (short <= 0 || lacking <= 0) && len >= *lengths.start() {
                 return Some(len);
             } else if short > left * one && lacking > left {
@@ -160,7 +164,7 @@ impl Order {
         margin: u16,
         is_for: impl Fn(ValidatorId) -> bool,
     ) -> Option<usize> {
-        self.prefix_among(0..=usize::MAX, walk, margin, is_for)
+        self.prefix_among(0..=usize::MAX, walk, margin, usize::MAX, is_for)
     }
 
     /// The shortest prefix of `least` or more that has the margin in any walk.
@@ -171,9 +175,22 @@ impl Order {
         is_for: impl Fn(ValidatorId) -> bool,
     ) -> Option<&[ValidatorId]> {
         let shorter = |best: Option<usize>, walk| {
-            self.prefix_among(least..=best.unwrap_or(usize::MAX), walk, margin, &is_for).or(best)
+            let lengths = least..=best.unwrap_or(usize::MAX);
+            self.prefix_among(lengths, walk, margin, usize::MAX, &is_for).or(best)
         };
         self.distinct_walks().rev().fold(None, shorter).map(|len| self.first(len))
+    }
+
+    /// Whether any prefix has the margin, where at most `most_for` are for. Knowing that ends a vain
+    /// walk after about so many positions, and not halfway through the order.
+    pub fn has_margin(
+        &self,
+        margin: u16,
+        most_for: usize,
+        is_for: impl Fn(ValidatorId) -> bool,
+    ) -> bool {
+        let prefix = |walk| self.prefix_among(0..=usize::MAX, walk, margin, most_for, &is_for);
+        self.distinct_walks().find_map(prefix).is_some()
     }
 
     pub fn with_margin(

@@ -94,3 +94,16 @@ fn orders_are_even() {
     }
     assert!((0..10).all(|id| id == 7 || (900..1100).contains(&firsts[id])), "{firsts:?}");
 }
+
+#[test]
+fn knowing_how_many_are_for_changes_no_answer() {
+    let mut answers = [0; 2];
+    for seed in 0..600 {
+        let order = order(90, seed, &[3], &Vec::from_iter(60..60 + seed % 31));
+        let (count, margin) = (seed % 50, 1 + seed % 7);
+        let has_it = order.with_margin(margin, |id| id < count).is_some();
+        assert_eq!(order.has_margin(margin, count.into(), |id| id < count), has_it, "{seed}");
+        answers[usize::from(has_it)] += 1;
+    }
+    assert!(answers.iter().all(|&count| count > 100), "{answers:?}");
+}
