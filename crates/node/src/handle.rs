@@ -374,7 +374,8 @@ impl Handle {
     }
 
     pub(crate) fn note_turn(&self, is_deferring: bool, now: Instant) {
-        self.is_deferring.send_replace(is_deferring);
+        self.is_deferring
+            .send_if_modified(|it| std::mem::replace(it, is_deferring) != is_deferring);
         *self.last_turn.lock().expect("no holder panics") = now;
     }
 
