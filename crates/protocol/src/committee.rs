@@ -11,7 +11,7 @@ use crate::{
     Statement, ValidatorId, bls, keys::signed_bytes,
 };
 use blst::min_sig;
-use commonware_codec::DecodeExt;
+use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier, ed25519};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use std::{
@@ -77,7 +77,7 @@ impl Claim<'_> {
 }
 
 fn decode_signature(signature: &Signature) -> signing::Signature {
-    signing::Signature::decode(signature.0.to_vec()).expect("any 64 bytes decode")
+    signing::Signature::decode(Copying(&signature.0)).expect("any 64 bytes decode")
 }
 
 pub fn is_signed_by<T: Statement>(
@@ -118,7 +118,7 @@ fn verify_batch<'a, K: BatchVerifier>(
     claims: &[Claim<'a>],
     convert: impl Fn(&'a VerifyingKey) -> &'a K,
 ) -> bool {
-    let decode = |claim: &Claim| K::Signature::decode(claim.signature.to_vec());
+    let decode = |claim: &Claim| K::Signature::decode(Copying(&claim.signature));
     let signed: Vec<_> = claims
         .iter()
         .map(|claim| (claim, convert(claim.key), decode(claim).expect("any 64 bytes decode")))
