@@ -46,7 +46,9 @@ impl Overlay {
 
     /// The newest goes first, since the others are no news once it has passed.
     pub(super) fn check_deferred_if_due(&mut self, now: Instant) {
+        let finalized = self.progress().finalized;
         let Deferred { is_allowed, unchecked } = &mut self.deferred;
+        unchecked.retain(|(_, quorum, _)| quorum.ballot.view > finalized);
         if unchecked.first().is_some_and(|&(.., at)| !*is_allowed || now >= at + DEFERRED_FOR) {
             for (from, quorum, _) in std::mem::take(unchecked).into_iter().rev() {
                 self.on_quorum(from, quorum, now);

@@ -58,3 +58,17 @@ fn what_the_node_has_not_voted_for_is_checked_at_once() {
     network.certify(Ballot { view: 2, parent_view: 1, ..ballot });
     assert_eq!(finalized(&network), 2);
 }
+
+#[test]
+fn one_that_a_checked_one_covers_does_not_bring_the_next_check_forward() {
+    let (mut network, [first, second, third]) = voter();
+    for ballot in [first, second, second] {
+        network.certify(ballot);
+    }
+    network.now += DEFERRED_FOR / 2;
+    network.certify(third);
+    network.overlay.tick(network.now + DEFERRED_FOR / 2);
+    assert_eq!(finalized(&network), 2);
+    network.overlay.tick(network.now + DEFERRED_FOR);
+    assert_eq!(finalized(&network), 3);
+}
