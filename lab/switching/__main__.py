@@ -72,11 +72,11 @@ class Drill:
         while not self.is_over.wait(BLOCK_GAP_S):
             self.blocks.append(pool.submit(self.nodes.decide, len(self.blocks)))
 
-    def lie(self, shard: int) -> list[Outcome]:
+    def lie(self, shard: int, model: Json) -> list[Outcome]:
         numbers, outcomes = itertools.count(shard, DISPUTED_SHARDS), []
         while not self.is_over.wait(random.uniform(0, 1)):
             if self.is_near.is_set():
-                outcomes.append(self.nodes.dispute(next(numbers)))
+                outcomes.append(self.nodes.dispute(next(numbers), model))
         return outcomes
 
     def run(self) -> list[Outcome]:
@@ -84,15 +84,17 @@ class Drill:
             self.nodes.start(validator)
         for validator in range(self.nodes.count):
             self.nodes.get(validator, "/health")
+        model, first = self.nodes.first_long_block()
         with ThreadPoolExecutor(128) as pool:
             producer = pool.submit(self.produce, pool)
-            liars = [pool.submit(self.lie, shard) for shard in range(DISPUTED_SHARDS)]
+            liars = [pool.submit(self.lie, shard, model) for shard in range(DISPUTED_SHARDS)]
             try:
                 self.switch()
             finally:
                 self.is_over.set()
                 producer.result()
-        return [it.result() for it in self.blocks] + [it for liar in liars for it in liar.result()]
+        lied_about = (outcome for liar in liars for outcome in liar.result())
+        return [first, *(block.result() for block in self.blocks), *lied_about]
 
     def check_nodes(self, served: list[Json]) -> None:
         expected = sorted((it | {"proof": None} for it in served), key=lambda it: it["sequence"])

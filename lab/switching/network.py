@@ -7,14 +7,15 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from checker import formats
 from checker.formats import Json
 from lab.drills.network import verdict_path
-from lab.nodes import BrokenError, Nodes, eventually
+from lab.nodes import Nodes, eventually
 
 SHARDS, DISPUTED_SHARDS = 8, 3
 DISPUTE_UNITS = 2_000_000_000
@@ -80,7 +81,9 @@ class Network(Nodes):
     def ask_any(self, path: str, body: Json = None) -> Json:
         return self.ask(random.randrange(self.count), path, body)
 
-    def await_verdict(self, block: Json, unsent: Json = None) -> Json:
+    def _settle(self, block: Json) -> Outcome:
+        unsent, began = self.sign(f"shard{block['shard']}", block), time.monotonic()
+
         def attempt() -> Json:
             nonlocal unsent
             time.sleep(0.3)
@@ -88,7 +91,8 @@ class Network(Nodes):
                 unsent = None
             return self.ask_any(verdict_path(block))
 
-        return eventually(f"the verdict on {formats.place(block)}", attempt)
+        verdict = eventually(f"the verdict on {formats.place(block)}", attempt)
+        return Outcome(time.monotonic() - began, verdict)
 
     def decide(self, number: int) -> Outcome:
         """Sends a good block to any nodes."""
@@ -96,28 +100,21 @@ class Network(Nodes):
         salt = formats.sha256(number.to_bytes(4))
         block = {"shard": shard, "slot": slot, "units": 1, "salt": salt.hex()}
         block["result"] = formats.workload_result(1, salt).hex()
-        began = time.monotonic()
-        verdict = self.await_verdict(block, self.sign(f"shard{shard}", block))
-        return Outcome(time.monotonic() - began, verdict)
+        return self._settle(block)
 
-    def dispute(self, number: int) -> Outcome:
-        """The same, and a validator calls it invalid. Liars take turns, since each is benched."""
+    def first_long_block(self) -> tuple[Json, Outcome]:
+        """Python would take minutes to work out its result."""
+        block = f"--key shard{SHARDS}.key --slot 0 --units {DISPUTE_UNITS // self.count}"
+        model = json.loads(self.run(f"submit {block} --no-wait --json --node {self.address(1)}"))
+        return model, self._settle(model)
+
+    def dispute(self, number: int, model: Json) -> Outcome:
+        """A validator calls a block like `model` invalid. Liars take turns: each is benched."""
         slot, shard = divmod(number, DISPUTED_SHARDS)
-        shard, liar, began = SHARDS + shard, number % self.needed, time.monotonic()
-        block = f"--key shard{shard}.key --slot {slot} --units {DISPUTE_UNITS // self.count}"
-
-        def submit() -> Json:
-            node = self.address(random.randrange(self.needed))
-            try:
-                sent = self.run(f"submit {block} --no-wait --json --timeout 3s --node {node}")
-            except BrokenError:
-                return None
-            return json.loads(sent)
-
-        logged = eventually(f"a receipt for {shard, slot}", submit)
-        reference = formats.reference(logged | {"digest": formats.block_digest(logged)})
+        block, liar = model | {"shard": SHARDS + shard, "slot": slot + 1}, number % self.needed
+        reference = formats.reference(block | {"digest": formats.block_digest(block)})
         reading = {"finding": "invalid", "time_us": 250_000, "ratio_ppm": 10**6, "probe_ns": 20_000}
         lie = self.sign(f"v{liar}", {"validator": liar, "block": reference, "reading": reading})
-        self.ask(liar, "/v1/reports", lie)
-        verdict = self.await_verdict(reference)
-        return Outcome(time.monotonic() - began, verdict, liar)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(eventually, "a receipt", lambda: self.ask(liar, "/v1/reports", lie))
+            return replace(self._settle(block), liar=liar)
