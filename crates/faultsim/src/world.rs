@@ -123,6 +123,8 @@ struct World<'a> {
     faults: &'a [(Millis, Fault)],
     /// The occupied seats, as of the latest era that any node has shown.
     set: Set,
+    /// Those that the last growth brought.
+    added: Set,
     /// The honest machines that are left up after the healing.
     kept_up: Vec<usize>,
     /// Those of them that have seats.
@@ -185,6 +187,7 @@ impl<'a> World<'a> {
             losses: Losses::new(plan),
             faults: &plan.faults,
             set: plan.course.0[0].clone(),
+            added: Set::new(),
             kept_up: Vec::new(),
             healed: Vec::new(),
             hunt: None,

@@ -27,7 +27,6 @@ impl Plan {
         let height = ending().map(height).max().unwrap_or(0);
         let is_upset = ending().any(|fault| matches!(fault, Fault::Crash(..)))
             || self.reforms.iter().any(|(_, reform)| matches!(reform, Reform::Reseat(_)))
-            || (1..self.course.0.len()).any(|step| self.course.added_in(step).count() > 0)
             || !matches!(self.style, Style::Hardship | Style::SlowLog);
         height > if is_upset { BRISK_HEIGHT } else { SLOW_HEIGHT }
     }

@@ -65,7 +65,7 @@ impl World<'_> {
             tracing::info!(ms = self.now, ?set, "the seats have changed");
         }
         if !set.is_subset(&self.set) {
-            self.swapped_at = self.now;
+            (self.added, self.swapped_at) = (&set - &self.set, self.now);
         }
         self.machines.iter_mut().for_each(|it| it.is_seated = set.contains(&it.host.validator));
         self.healed = self.kept_up.clone();
