@@ -1,6 +1,9 @@
 //! A redb database that can be rebuilt from another file, and so is thrown away when damaged.
 
+mod deferred;
+
 use crate::{DataFile, Disk, StoreError, sealed::Sealed};
+use deferred::Deferred;
 use redb::{ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use std::{io, sync::Arc};
 
@@ -11,6 +14,7 @@ const CHECKPOINT: TableDefinition<(), &[u8]> = TableDefinition::new("checkpoint"
 pub struct Database {
     redb: redb::Database,
     sealed: Sealed,
+    backend: Deferred,
 }
 
 fn attempt<T>(
@@ -36,7 +40,8 @@ impl Database {
         if disk.len(file).map_err(StoreError::io(file))? > 0 {
             disk.set_len(file, 0).and_then(|()| disk.sync(file)).map_err(StoreError::io(file))?;
         }
-        Self::over(Sealed::new(disk, file))
+        let sealed = Sealed::new(disk, file);
+        Self::over(Deferred::nothing(sealed.clone()), sealed)
     }
 
     /// With the checkpoint of its last commit.
@@ -49,19 +54,19 @@ impl Database {
         if !sealed.is_long_enough() {
             return Err(StoreError::corrupt(file, "it is cut short"));
         }
-        let database = Self::over(sealed)?;
+        let database = Self::over(attempt(&sealed, || Ok(Deferred::repair(sealed.clone())?))?, sealed)?;
         let checkpoint = database.read(|tables| {
             Ok(tables.open_table(CHECKPOINT)?.get(())?.and_then(|found| decode(found.value())))
         })?;
         Ok((database, checkpoint.ok_or_else(|| StoreError::corrupt(file, "it has no checkpoint"))?))
     }
 
-    fn over(sealed: Sealed) -> Result<Self, StoreError> {
+    fn over(backend: Deferred, sealed: Sealed) -> Result<Self, StoreError> {
         let mut builder = redb::Database::builder();
         // A page whose last write was lost has sound sectors. Only its parent's checksum shows it.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let redb = attempt(&sealed, || Ok(builder.create_with_backend(sealed.clone())?))?;
-        Ok(Self { redb, sealed })
+        let redb = attempt(&sealed, || Ok(builder.create_with_backend(backend.clone())?))?;
+        Ok(Self { redb, sealed, backend })
     }
 
     /// From now on it cannot reach its file, which another database may then take over.
@@ -88,6 +93,7 @@ impl Database {
     ) -> Result<(), StoreError> {
         let checkpoint = postcard::to_stdvec(checkpoint).expect("a checkpoint always encodes");
         attempt(&self.sealed, || {
+            self.backend.play()?;
             let mut tables = self.redb.begin_write()?;
             // Otherwise a damaged commit passes for a torn one, and is silently rolled back.
             tables.set_two_phase_commit(true);

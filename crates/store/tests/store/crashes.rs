@@ -126,3 +126,16 @@ fn a_clean_journal_and_archive_leave_the_disk_alone() {
     archive.append(&verdicts(0..50)).unwrap();
     assert_eq!(disk.operations(), before);
 }
+
+/// Each sync is a second or two on a slow disk, while the network may be waiting for this node.
+#[test]
+fn reopening_writes_and_syncs_the_journal_and_the_index_only_once() {
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    archive.append(&verdicts(0..100)).unwrap();
+    archive.flush().unwrap();
+    let disk = Arc::new(disk.copy());
+    let (before, store) = (disk.operations(), open(&disk).unwrap());
+    assert!(disk.operations() - before <= 5, "{} operations", disk.operations() - before);
+    assert_eq!(store.archive.page(0, usize::MAX, usize::MAX).unwrap(), verdicts(0..100));
+}
