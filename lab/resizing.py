@@ -43,9 +43,9 @@ class Step:
 STEPS = [
     Step("--add-shard 3=shard3.pub", added=(4, 5), killed=(1, 4)),
     Step("--stake 1=+500000 --stake 6=-7", added=(6, 7, 8), killed=(2, 5), wiped=(5,)),
-    Step("--retire-shard 1 --add-shard 4=shard4.pub", added=(9,), killed=tuple(range(SEATS))),
+    Step("--retire-shard 3 --add-shard 4=shard4.pub", added=(9,), killed=tuple(range(SEATS))),
     Step("--stake 0=-250000", vacated=(2, 3, 4), killed=(3, 6, 7), wiped=(6,)),
-    Step("--retire-shard 3", vacated=(1, 8), killed=(8, 9)),
+    Step("--retire-shard 4", vacated=(1, 8), killed=(8, 9)),
 ]
 
 

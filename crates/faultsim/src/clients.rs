@@ -79,6 +79,7 @@ impl Clients {
             };
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
                 let block = sim::block(&planned, &self.script);
+                tracing::debug!(ms = now, ?planned, "made");
                 self.made.push(Made { block: block.reference(), at: now, kind });
                 self.unlogged.push(Unlogged::new(keys, block, now));
             }

@@ -54,7 +54,8 @@ impl Database {
         if !sealed.is_long_enough() {
             return Err(StoreError::corrupt(file, "it is cut short"));
         }
-        let database = Self::over(attempt(&sealed, || Ok(Deferred::repair(sealed.clone())?))?, sealed)?;
+        let database =
+            Self::over(attempt(&sealed, || Ok(Deferred::repair(sealed.clone())?))?, sealed)?;
         let checkpoint = database.read(|tables| {
             Ok(tables.open_table(CHECKPOINT)?.get(())?.and_then(|found| decode(found.value())))
         })?;

@@ -87,7 +87,8 @@ impl World<'_> {
     fn longest_wait(&mut self, debt: &Debt) -> Millis {
         let is_new = |index: usize| {
             let was_added = self.added.contains(&self.plan.hosts[index].validator);
-            (self.machines[index].is_newcomer || was_added) && debt.since(self.swapped_at) < PROMISED
+            (self.machines[index].is_newcomer || was_added)
+                && debt.since(self.swapped_at) < PROMISED
         };
         let servers = self.healed.iter().filter(|&&index| !is_new(index));
         let served = servers.map(|&index| self.readers[index].verdicts).min();
