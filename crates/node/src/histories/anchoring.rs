@@ -1,7 +1,7 @@
 //! Where a network would go on from a data folder (`docs/recovery.md`, rule A1).
 
 use super::{Batches, certificates, read};
-use crate::{Node, NodeError, record::Record};
+use crate::{Node, NodeError, node::finalization_of, record::Record};
 use lattice_ordering::{Ballot, HoldNote, Quorum};
 use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
 use lattice_store::{Archive, Disk, Known};
@@ -21,8 +21,15 @@ pub fn anchor_in(
         later.ballot.view > earlier.ballot.view
             && batches.lineage(later.ballot.header).any(|(it, _)| it == earlier.ballot.header)
     };
+    // A handover is synced before the journal has its finalization.
+    let (mut era_ends, mut ending) = (Vec::new(), None);
+    Known::read_each(genesis.clone().into(), disk, |end| {
+        era_ends.push(end.header.digest());
+        ending = Some(finalization_of(&end));
+    });
     // In the order in which a node settles them, so that a later rival does not count.
-    let held = certificates(&records, VoteKind::Finalize).filter(|it| batches.lead_to(&it.ballot));
+    let held = certificates(&records, VoteKind::Finalize).chain(&ending);
+    let held = held.filter(|it| batches.lead_to(&it.ballot));
     let Some(last) = held.reduce(|last, next| if follows(next, last) { next } else { last }) else {
         return Ok(None);
     };
@@ -55,8 +62,6 @@ pub fn anchor_in(
         });
     let (Quorum { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
         (last.clone(), HexBytes(salt));
-    let mut era_ends = Vec::new();
-    Known::read_each(genesis.clone().into(), disk, |end| era_ends.push(end.header.digest()));
     era_ends.truncate(era_of(view) as usize);
     let forked = records.iter().any(|record| matches!(record, Record::Fork(_)));
     Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt, era_ends, forked }))

@@ -11,7 +11,7 @@ use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
 use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
 
-fn finalization_of(handover: &Handover) -> Quorum {
+pub fn finalization_of(handover: &Handover) -> Quorum {
     let (view, proposed) =
         (handover.view, Ballot::notarize(&handover.header, handover.parent_view));
     let ballot = Ballot { kind: VoteKind::Finalize, view, ..proposed };

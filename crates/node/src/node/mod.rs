@@ -15,6 +15,8 @@ mod petitioning;
 mod settling;
 mod voting;
 
+pub use eras::finalization_of;
+
 use crate::{
     Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,

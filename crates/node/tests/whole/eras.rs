@@ -761,3 +761,18 @@ async fn and_to_those_who_have_forgotten_its_move() {
     [0, 2].into_iter().for_each(|node| cluster.start(node, None));
     assert_eq!(soon(cluster.seek_on_its_disk(1, newcomer(1))).await.unwrap(), Some(1));
 }
+
+/// The journal gets the last finalization only with the next vote's sync, and a node shows that
+/// height's verdicts on its handover's word.
+#[tokio::test(start_paused = true)]
+async fn an_anchor_keeps_a_height_that_only_the_handover_shows_to_be_final() {
+    let cluster = Cluster::with_spare_keys(|| None);
+    pass(5).await;
+    cluster.propose(3, vec![Change::Keys { validator: 3, identity: newcomer(3).identity() }]).await;
+    while cluster.era(0) == 0 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let folder = Arc::new(cluster.machines[0].disk.copy());
+    let anchor = lattice_node::anchor_in(&cluster.committee, folder, false, [0; 32]).unwrap();
+    assert_eq!(anchor.unwrap().header, cluster.node(0).succession().last().unwrap().header);
+}
