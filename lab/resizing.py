@@ -107,10 +107,14 @@ class Resizing(Nodes):
 
         def disputes_across(handover: Json) -> int:
             at_us = handover["header"]["time_us"]
-            return sum(it["disputed"] and it["logged_us"] <= at_us < it["closed_us"] for it in verdicts)
+            return sum(
+                it["disputed"] and it["logged_us"] <= at_us < it["closed_us"] for it in verdicts
+            )
 
         across = [disputes_across(handover) for handover in handovers]
-        print(f"{len(verdicts)} verdicts; disputed blocks that were open at each handover: {across}")
+        print(
+            f"{len(verdicts)} verdicts; disputed blocks that were open at each handover: {across}"
+        )
         if len(across) != len(STEPS) or not (any(across[:3]) and any(across[3:])):
             raise BrokenError("no dispute spanned a growth, or none a vacating")
         (self.folder / "all.json").write_text("\n".join(map(json.dumps, verdicts)))
