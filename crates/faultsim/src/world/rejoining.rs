@@ -34,11 +34,11 @@ impl World<'_> {
             return Ok(Outcome::Waited);
         }
         self.pass(WATCHED_FOR)?;
-        let healed = self.healed.clone();
-        let mut whole = healed.clone();
+        let mut whole = self.healed.clone();
         whole.retain(|&index| self.losses.has_all_its_votes(index));
         if self.have_too_many_strayed() || whole.len() <= spare_in(&self.set) {
-            self.give_up(&healed)?;
+            // Those who wait for their seats need the new file too.
+            self.give_up(&self.kept_up.clone())?;
             return Ok(Outcome::Continued);
         }
         for index in whole {
