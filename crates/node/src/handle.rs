@@ -368,7 +368,7 @@ impl Handle {
         self.published.lock().expect("no holder panics")
     }
 
-    /// The loop turns at least once a tick, unless something holds up its thread.
+    /// The loop turns at least every third tick, unless something holds up its thread.
     pub fn since_last_turn(&self) -> Duration {
         self.last_turn.lock().expect("no holder panics").elapsed()
     }
