@@ -1,6 +1,7 @@
 //! The node's one loop. Each turn takes an input, then does all that follows from it.
 
 mod canvassing;
+mod dozing;
 mod entries;
 mod eras;
 mod fetching;
@@ -266,7 +267,8 @@ impl Node {
                 return self.stand_down(outdated).await;
             }
             let due = [self.leading.propose_at, self.catch_up.next_request(Instant::now())];
-            let wake_at = due.into_iter().flatten().fold(next_tick, Instant::min);
+            let for_tick = self.wake_for_tick(next_tick);
+            let wake_at = due.into_iter().flatten().fold(for_tick, Instant::min);
             if wake_at != alarm.deadline() {
                 alarm.as_mut().reset(wake_at);
             }
