@@ -8,7 +8,7 @@ mod tests;
 
 use super::{Action, Overlay};
 use crate::{Progress, Quorum, is_spare, spares::SPARE_EVERY, spares_in, term_of};
-use lattice_link::timers::ticks;
+use lattice_link::timers::{ms, ticks};
 use lattice_protocol::{ValidatorId, VoteKind};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -21,11 +21,17 @@ const SHIFT_VIEWS: u64 = 16;
 const FEW_SPARES: usize = 50;
 /// For the finalization that would spare a notarization its check. Votes seldom take longer.
 const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
+/// Without the spares a quorum needs its farthest site, so they rest only where most peers are near.
+const NEAR_ROUND_TRIP: Duration = ms(60);
+/// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
+const NEAR_FOR_VIEWS: u64 = 512;
 
 #[derive(Default)]
 pub struct Rest {
     /// It has been asked to vote up to this view.
     called_until: u64,
+    /// Its peers count as near up to this one.
+    near_until: u64,
     /// A notarization that has not been checked, with its sender and time of arrival.
     unchecked: Option<(ValidatorId, Quorum, Instant)>,
 }
@@ -41,11 +47,19 @@ impl Overlay {
         let goes_well = notarized + 1 >= view && finalized + SPARE_EVERY >= view;
         self.is_spare_in(view)
             && view > self.rest.called_until.max(self.record.voted)
+            && view <= self.rest.near_until
             && goes_well
             && self.joined().is_some()
             && !self.is_holding()
             && !self.timeouts.delays.are_slow()
             && self.notarization().is_some_and(|newest| !self.shows_need_of_spares(newest, view))
+    }
+
+    pub(super) fn note_distances(&mut self) {
+        let round_trip = self.timeouts.delays.round_trip;
+        if !round_trip.is_zero() && round_trip < NEAR_ROUND_TRIP {
+            self.rest.near_until = self.progress().view + NEAR_FOR_VIEWS;
+        }
     }
 
     fn shows_need_of_spares(&self, Quorum { ballot, certificate }: &Quorum, view: u64) -> bool {

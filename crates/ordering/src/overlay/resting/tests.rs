@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    Action, Ballot, Message, Ticket,
+    Action, Ballot, Delays, Message, Ticket,
     fixtures::{secret, vote},
     overlay::tests::network::{Network, finalize},
 };
@@ -18,7 +18,12 @@ struct Log {
 impl Log {
     /// Every view before this one is final, without its spares.
     fn at(view: u64) -> Self {
-        let network = Network::joined_among(60, <_>::default());
+        Self::with_round_trip(ms(1), view)
+    }
+
+    fn with_round_trip(round_trip: Duration, view: u64) -> Self {
+        let mut network = Network::joined_among(60, <_>::default());
+        network.overlay.set_delays(Delays { round_trip, ..<_>::default() });
         let mut log = Self { network, parent: None, leader: 0 };
         (1..view).for_each(|_| _ = log.pass_view());
         log
@@ -75,6 +80,14 @@ impl Log {
 fn a_node_votes_in_three_views_of_four() {
     let mut log = Log::at(2);
     assert_eq!([(); 7].map(|()| log.pass_view()), [2, 2, 0, 2, 2, 2, 0]);
+}
+
+#[test]
+fn a_spare_votes_among_distant_peers_but_not_among_near_ones_that_have_become_busy() {
+    assert_eq!(Log::with_round_trip(ms(90), 4).pass_view(), 2);
+    let mut log = Log::at(3);
+    log.network.overlay.set_delays(Delays { round_trip: ms(200), ..<_>::default() });
+    assert_eq!([(); 2].map(|()| log.pass_view()), [2, 0]);
 }
 
 #[test]
