@@ -11,6 +11,7 @@ mod lost_records;
 mod reforms;
 mod regressions;
 mod resizing;
+mod spares;
 
 use crate::{
     Millis, Plan,
