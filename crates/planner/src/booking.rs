@@ -60,7 +60,8 @@ impl Booking {
             || round.blocks.iter().any(|open| open.dispute().is_none() && is_old(open.logged_us));
         self.borrowed_us = self.borrowed_us.saturating_sub(settings.disputes_share.of(step_us));
         let may_go_ahead = !are_seats_behind || self.borrowed_us < settings.loan_us;
-        let borrows = |block| may_go_ahead && round.is_overdue(block);
+        let borrows =
+            |block| may_go_ahead && (round.is_overdue(block) || round.is_nearly_done(block));
         if are_seats_behind && crews.iter().any(|&block| borrows(block)) {
             self.borrowed_us += step_us;
         }

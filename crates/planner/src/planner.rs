@@ -1,11 +1,21 @@
 //! The planner's state, and the steps that follow each height.
 
 use crate::{
-    booking::Booking, demand, forecast::Forecast, lateness::Lateness, line::Waits, margins::Goal,
-    plan::Plan, review::Review, round::Round, settings::Settings, task::may_answer, turns::Turns,
+    booking::Booking,
+    demand,
+    forecast::Forecast,
+    lateness::Lateness,
+    line::Waits,
+    margins::Goal,
+    plan::{Plan, index_of},
+    review::Review,
+    round::Round,
+    settings::Settings,
+    task::may_answer,
+    turns::Turns,
 };
-use lattice_ledger::{Effects, LIST_AGES, Ledger, OpenBlock, SkipList, Vote};
-use lattice_protocol::{Block, BlockRef, ValidatorId};
+use lattice_ledger::{Effects, Ledger, OpenBlock, SkipList, Vote};
+use lattice_protocol::{Block, ValidatorId};
 use std::collections::BTreeSet;
 
 /// Call [`Planner::follow`] after each height. A new planner may start at any height.
@@ -18,6 +28,8 @@ pub struct Planner {
     pub(crate) lateness: Lateness,
     turns: Turns,
     booking: Booking,
+    /// W8: when a block last closed without a dispute, though it had a plain report.
+    false_start_us: Option<u64>,
 }
 
 impl Planner {
@@ -35,12 +47,17 @@ impl Planner {
                 self.turns.surcharge(open, &mut self.plans[index].ticket, 0);
             }
         }
-        let Self { settings, plans, forecast, lateness, turns, booking } = self;
+        let Self { settings, plans, forecast, lateness, turns, booking, false_start_us } = self;
+        if effects.closed.iter().any(|open| open.dispute().is_none() && !open.evidence.is_empty()) {
+            *false_start_us = Some(ledger.now_us());
+        }
+        let do_stakes_tell =
+            false_start_us.is_none_or(|us| ledger.now_us() >= us + settings.false_start_for_us);
         forecast.pass_time(settings, (ledger, effects), plans);
         lateness.judge(settings, (ledger, effects), forecast, plans);
         forecast.clear(ledger, |id| lateness.credible_lanes(id));
         let is_crowded = booking.room.was_shut_within(settings.turns_for_us, ledger);
-        let review = Review { settings, ledger, forecast, lateness, is_crowded };
+        let review = Review { settings, ledger, forecast, lateness, is_crowded, do_stakes_tell };
         *plans = review.renew(std::mem::take(plans), turns);
         booking.book(Round::new(settings, ledger, lateness, plans, forecast));
     }
@@ -98,11 +115,14 @@ impl Planner {
     }
 
     /// W12: many are missing whom new blocks do not skip yet, and the lanes are full for it.
-    pub(crate) fn awaits_skip_list(&self, ledger: &Ledger) -> bool {
-        // The longest of a few terms, since a leader that has just started names no one.
-        let skipped = ledger.skip_lists().skip(LIST_AGES[0] * 4 / 5).map(SkipList::len).max();
-        self.forecast.full_percent > 33
-            && self.skipped().len() > skipped.unwrap_or(0) + ledger.seats().faulty() / 4
+    pub fn awaits_skip_list(&self, ledger: &Ledger) -> bool {
+        let (late, few) = (&self.lateness.named, ledger.seats().faulty() / 4);
+        if self.forecast.full_percent <= 33 || late.len() <= few {
+            return false;
+        }
+        let lacks_many = |list: &SkipList| late.iter().filter(|&&id| !list.skips(id)).count() > few;
+        let newest = ledger.open_blocks().max_by_key(|open| open.logged_us);
+        newest.is_some_and(|open| open.order.walks.iter().all(lacks_many))
     }
 
     pub(crate) fn plan(&self, open: &OpenBlock) -> Option<&Plan> {
@@ -110,7 +130,6 @@ impl Planner {
     }
 
     fn index(&self, open: &OpenBlock) -> Option<usize> {
-        let place = |block: &BlockRef| (block.shard, block.slot);
-        self.plans.binary_search_by_key(&place(&open.reference), |it| place(&it.block)).ok()
+        index_of(&self.plans, &open.reference)
     }
 }

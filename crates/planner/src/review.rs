@@ -19,6 +19,8 @@ pub(crate) struct Review<'a> {
     pub lateness: &'a Lateness,
     /// W10: the lanes or the log have lately had no room, so shards take turns.
     pub is_crowded: bool,
+    /// W8: the blocks that have lately had plain reports were all disputed.
+    pub do_stakes_tell: bool,
 }
 
 impl Review<'_> {
@@ -78,10 +80,15 @@ impl Review<'_> {
         // W8
         let silence_us = self.settings.lag_us..self.forecast.span_us(self.settings.head_start_for);
         let is_silent = plan.staked_us.is_some_and(|us| silence_us.contains(&(now_us - us)))
-            && (had_crew || overdue > approvals.saturating_sub(backing))
-            && 5 * approvals < 2 * asked + 5 * backing;
+            && (had_crew || overdue > approvals.saturating_sub(backing));
+        // Lanes sign no plain report, so even the first is a sign.
+        let is_suspect = self.do_stakes_tell
+            && !open.evidence.is_empty()
+            && (had_crew || plan.crew.is_none())
+            && now_us < open.logged_us + silence_us.end;
+        let is_doubted = (is_silent || is_suspect) && 5 * approvals < 2 * asked + 5 * backing;
         let is_bad = plan.looks_bad || open.class == Some(Class::Bad);
-        plan.crew = self.crew(open, plan.crew, is_silent || is_bad);
+        plan.crew = self.crew(open, plan.crew, is_doubted || is_bad);
         plan.work_us = match plan.wanted_crew() {
             Some(crew) => demand::crew_work_us(rules, open, crew.depth),
             None if had_crew => seat_work_us(plan),

@@ -35,7 +35,8 @@ fn covered(net: &mut Planned, claim_ms: u64) -> BlockRef {
 #[test]
 fn lanes_go_deeper_only_for_an_approval_that_they_can_refute() {
     for (claim_ms, depth_us) in [(900, 1_980_001), (4000, 8_800_001), (6000, 1_600_000)] {
-        let mut net = net();
+        let slash_factor = Factor::from_thousandths(2200);
+        let mut net = Planned::under(Rules { slash_factor, ..rules(VALIDATORS, 1, 2) });
         let block = covered(&mut net, claim_ms);
         assert_eq!(booked_duty(&net, block).depth_us, depth_us);
     }
@@ -195,7 +196,11 @@ fn backed() -> (Planned, BlockRef) {
 
 #[test]
 fn lanes_without_a_seat_start_early_once_the_checkers_are_overdue_and_stay_for_the_dispute() {
-    let (mut net, block) = backed();
+    // Its backer alone would start them, had the last such block not been accepted.
+    let (mut net, last) = backed();
+    net.read(&net.net.checkers(last), last, valid(400));
+    let block = net.act(Net::submit);
+    net.report(&net.net.backers(block), block, valid(400));
     assert_eq!(net.called(block, Early), [0; 0]);
     net.wait(1);
     let early = net.called(block, Early);
@@ -226,6 +231,7 @@ fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_ar
     net.report(reporters, block, valid(300));
     // After a restart it has seen no one answer, and so blames no one for silence.
     net.planner = <_>::default();
+    net.planner.settings.grace = Span::percent(10_000);
     let is_asked = |net: &Planned, id| net.duty(id, block).is_some_and(|it| it.priority <= Spare);
     let asked = [5, 6].map(|heights| {
         (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
@@ -244,4 +250,38 @@ fn a_short_blocks_crew_does_not_count_on_those_who_voted_against_it() {
     let spared = rest.iter().filter(|&&id| net.duty(id, block).unwrap().priority > Booked);
     // All the others are only two more than a quorum and its spare.
     assert!(spared.count() <= 2);
+}
+
+#[test]
+fn one_plain_vouch_gives_a_head_start_unless_one_has_lately_been_in_vain() {
+    let mut net = Planned::new(VALIDATORS, 3, 12);
+    for (pause_s, starts_early) in [(0, true), (5, false), (20, true)] {
+        net.wait(pause_s);
+        let block = net.act(Net::submit);
+        net.report(&net.net.order(block)[..1], block, valid(400));
+        assert_eq!(!net.called(block, Early).is_empty(), starts_early);
+        net.read(&net.net.silent(block)[..14], block, valid(400));
+    }
+}
+
+#[test]
+fn the_last_few_lanes_of_a_dispute_put_it_before_their_seats() {
+    for (lacking, priority) in [(10, Booked), (3, Seated)] {
+        let mut net = net();
+        let block = disputed(&mut net);
+        net.report(&net.net.unreported(block)[..59 - lacking], block, unfinished());
+        assert_eq!(net.called(block, priority).len(), lacking + 1);
+    }
+}
+
+/// Validators that have restarted do so, since their plans differ.
+#[test]
+fn a_dispute_does_not_count_on_lanes_that_leave_it_out_however_many_they_are() {
+    let mut net = net();
+    let block = disputed(&mut net);
+    let crew = net.called(block, Booked);
+    net.report(&crew[..20], block, unfinished());
+    net.wait(5);
+    let is_booked = |&id: &_| net.duty(id, block).is_some_and(|duty| duty.priority <= Booked);
+    assert!(net.net.unreported(block).iter().all(is_booked));
 }

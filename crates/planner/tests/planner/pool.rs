@@ -119,14 +119,16 @@ fn copies_and_versions_of_one_report_push_no_honest_one_out() {
 
 #[test]
 fn the_pace_follows_the_last_round_while_there_is_work() {
-    let mut net = Planned::new(900, 3, 30);
     let paces_ms = |Planned { net, planner }: &Planned| {
         let pace = |ms| planner.pace(&Pool::default(), &net.ledger, Duration::from_millis(ms));
-        [20, 200, 2000].map(|round_ms| pace(round_ms).as_millis())
+        [20, 220, 2000].map(|round_ms| pace(round_ms).as_millis())
     };
-    assert_eq!(paces_ms(&net), [600; 3]);
-    net.act(Net::submit);
-    assert_eq!(paces_ms(&net), [250, 400, 600]);
+    for (validators, least_ms, idle_ms) in [(90, 250, 450), (900, 430, 600)] {
+        let mut net = Planned::new(validators, 3, 30);
+        assert_eq!(paces_ms(&net), [idle_ms; 3]);
+        net.act(Net::submit);
+        assert_eq!(paces_ms(&net), [least_ms, 440, idle_ms]);
+    }
 }
 
 #[test]
@@ -139,6 +141,8 @@ fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     };
     let (block, _) = net.act(Net::backed);
     let checker = net.net.checkers(block)[0];
+    assert!(!is_hastened(&net, &[report(checker, block, timeout())]), "heights are short already");
+    net.wait(1);
     assert!(!is_hastened(&net, &[report(checker, block, valid(300))]));
     assert!(!is_hastened(&net, &[report(u16::MAX, block, timeout())]));
     assert!(is_hastened(&net, &[report(checker, block, timeout())]));
