@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use lattice_api::{client::Client, wire::Status};
 use lattice_node::{Node, Wait, anchor_in};
 use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId};
-use lattice_store::{Disk, FolderView, NO_SEAT};
+use lattice_store::{Disk, FolderView, Known, NO_SEAT};
 use serde::Serialize;
 use std::{
     fmt,
@@ -129,8 +129,8 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
     files::create_json(out, 0o644, continued.genesis())?;
-    let (network, history, quorum) =
-        (*continued.id(), *continued.history(), continued.rules().quorum());
+    let (network, history) = (*continued.id(), *continued.history());
+    let quorum = Known::read(continued.into(), folder).committee.seats().quorum();
     output.print(&Continued {
         file: out,
         network,

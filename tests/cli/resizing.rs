@@ -22,7 +22,8 @@ fn four_validators_become_ten_and_then_five() {
         (cd seat9 && lattice init --key node.key)
         (cd seat9 && exec lattice node --key node.key --api 127.0.0.1:7709 2> log) &
         lattice status --node 127.0.0.1:7709 --wait 1m > /dev/null || true
-        lattice submit --key producer/shard0.key --slot 12 --node 127.0.0.1:7709"#;
+        lattice submit --key producer/shard0.key --slot 12 --node 127.0.0.1:7709
+        lattice genesis --continue genesis.json --data alice/data --accept-loss --out next.json"#;
     let steps = [shell_blocks("docs/resizing.md"), vec![afterwards.into()]].concat();
     let printed = follow_the_manual_for(600, &Folder::new(), &steps.join("\n"));
     for expected in [
@@ -31,6 +32,7 @@ fn four_validators_become_ten_and_then_five() {
         "shard 0, slot 10: accept (final: ",
         "shard 0, slot 11: accept (final: ",
         "shard 0, slot 12: accept",
+        "log goes on once 4 validators have",
     ] {
         assert!(printed.contains(expected), "no {expected:?} in: {printed}");
     }
