@@ -6,11 +6,12 @@ use crate::{
     restores::Homes,
     setup::network,
 };
-use lattice_api::client::Client;
+use lattice_api::{client::Client, wire::Outcome};
 use lattice_node::Wait;
-use lattice_protocol::{Committee, Succession};
+use lattice_protocol::{Committee, Motion, Petition, Secret, Succession};
 use std::{
     fs::File,
+    net::UdpSocket,
     process::{Child, Command},
     time::Duration,
 };
@@ -73,6 +74,48 @@ async fn the_commands_work_through_followers_and_across_a_handover() {
     let _alone = Follower::start(&homes, FAR, &[NEAR]);
     homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     assert!(homes.client(FAR).verdict(0, 3).await.is_err(), "neither found nor denied");
+}
+
+#[tokio::test]
+async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes() {
+    let homes = Homes::started();
+    let _follower = Follower::start(&homes, NEAR, &[0, 1]);
+    let near = |command: &str| format!("{command} --node {}", homes.address(NEAR));
+    let (newcomer, unread) = (Secret::test_newcomer(1, 0), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let public = serde_json::json!({"version": 1, "address": unread.local_addr().unwrap(), "identity": newcomer.identity()});
+    homes.folder.write("new.pub", public.to_string());
+    for (wish, refusal) in [
+        ("--add-seat 3=new.pub", "seat 3 is occupied"),
+        ("--add-seat 2000=new.pub", "numbered below 2000"),
+        ("--add-seat 4=new.pub --vacate-seat 3", "cannot both add and vacate"),
+        ("--vacate-seat 3", "from 4 to 2000"),
+        ("--vacate-seat 4", "no validator 4"),
+    ] {
+        homes.folder.says(&near(&format!("propose --key 0/v.key {wish}")), 2, refusal);
+    }
+    let network = homes.client(NEAR).genesis().await.unwrap().id();
+    for (slot, wish, name) in [
+        (1, "--add-seat 5=new.pub --stake 5=+7", "validator 5"),
+        (2, "--vacate-seat 5", "vacant seat 5"),
+    ] {
+        let mut shown = homes.folder.json(&near(&format!("propose --key 0/v.key {wish}")), 0);
+        let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
+        for by in 1..4 {
+            homes.folder.run(&near(&format!("approve {} --key {by}/v.key", motion.id())), 0);
+        }
+        for (arrival, _) in motion.arrivals() {
+            let arrival = Petition::Arrival(newcomer.sign(&network, arrival));
+            homes
+                .until(0, async |api| {
+                    Some(api.petition(&arrival).await.ok()?.status != Outcome::Pending)
+                })
+                .await;
+        }
+        homes.folder.run(&near("pending --wait"), 0);
+        homes.folder.says(&submit(&homes, slot, NEAR), 0, "accept");
+        homes.folder.says(&near("verify --stakes"), 0, &format!("{name}: 1000000007"));
+        homes.folder.says(&near("verify --work"), 0, name);
+    }
 }
 
 #[tokio::test]

@@ -5,10 +5,10 @@
 mod network;
 
 use futures::future::join_all;
-use lattice_api::wire::alarm_cause;
+use lattice_api::wire::{Outcome, alarm_cause};
 use lattice_ledger::{AlarmKind, OWN_PLACES};
-use lattice_protocol::{BlockRef, Finding};
-use network::{Network, eventually, reading};
+use lattice_protocol::{Approval, BlockRef, Change, Finding, Motion, Petition, Secret, Succession};
+use network::{Network, SEED, eventually, reading};
 use std::time::Duration;
 
 /// A page's words. Each run of tags becomes one `|`.
@@ -153,4 +153,66 @@ async fn captions_say_what_the_rules_do() {
         assert_says(&network.page(&path).await, &said, &["for good", "never"]);
     }
     assert_says(alarm_cause(AlarmKind::Unchecked), &["no new answer"], &[]);
+}
+
+impl Network {
+    /// Returns once it is in force. A newcomer arrives, and never starts a node.
+    async fn enact(&self, serial: u32, change: Change) {
+        let (id, key) = (self.committee.id(), |validator| Secret::test_validator(SEED, validator));
+        let motion = Motion { validator: 0, serial, changes: vec![change] };
+        let approve =
+            |validator| key(validator).sign(id, Approval { validator, motion: motion.id() });
+        let mut petitions = vec![Petition::Motion(key(0).sign(id, motion.clone()))];
+        petitions.extend((1..4).map(approve).map(Petition::Approval));
+        petitions.extend(
+            motion
+                .arrivals()
+                .map(|(it, _)| Petition::Arrival(Secret::test_newcomer(SEED, 0).sign(id, it))),
+        );
+        for petition in &petitions {
+            while self.client(0).petition(petition).await.unwrap().status == Outcome::Pending {}
+        }
+        while self.client(0).motions().await.map_or(true, |page| page.total > 0) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_seat_comes_and_goes_and_a_dispute_is_shown_by_the_set_that_judged_it() {
+    let network = Network::ready().await;
+    let enact = async |serial, change| {
+        tokio::time::timeout(Duration::from_secs(180), network.enact(serial, change)).await.unwrap()
+    };
+    let unread = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (identity, address) =
+        (Secret::test_newcomer(SEED, 0).identity(), unread.local_addr().unwrap().to_string());
+    enact(0, Change::AddSeat { validator: 6, identity, address }).await;
+    assert_says(&network.page("/validators/6").await, &["new operator"], &["vacant"]);
+    let block = network.open(0).await;
+    enact(1, Change::VacateSeat { validator: 6 }).await;
+    network.count(0, block, reading(Finding::Valid, 300)).await;
+    let objections = [1, 2, 3].map(|id| network.report(id, block, reading(Finding::Invalid, 300)));
+    join_all(objections.iter().map(|report| network.client(0).submit_report(report))).await;
+
+    // Among five, these three could not have slashed anyone.
+    let (proved, mut known) =
+        (network.verdict(0, block).await, Succession::new(network.committee.clone()));
+    known.verify(&proved.proof, &proved.verdict).unwrap();
+    assert_eq!((known.rules_of(&proved.verdict).validators, proved.verdict.slashed), (4, vec![0]));
+    assert_says(&network.page("/blocks/0/0").await, &["4 of 4"], &["of 5"]);
+    assert_says(
+        &network.page("/validators").await,
+        &["|6|1,000,000,000|vacant"],
+        &["|5|0|", "absent"],
+    );
+    assert_says(&network.page("/validators/6").await, &["This seat is vacant"], &["127.0.0.1"]);
+    assert_says(&network.page("/changes").await, &["seat 6 is added", "seat 6 is vacated"], &[]);
+    assert_says(
+        &network.html("/metrics").await,
+        &["lattice_validators 4", "lattice_vacant_seats 3"],
+        &[],
+    );
+    let leaver = network.client(0).validator(6).await.unwrap();
+    assert!(leaver.entry.vacant && leaver.holders[0].last_height.is_some(), "{leaver:?}");
 }
