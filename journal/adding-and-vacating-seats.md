@@ -47,9 +47,13 @@ The ledger does know who is heard. Among 10 with 3 dead, vacating 3 others would
 |---|---|
 | A quorum of those who stay must have approved | The first design. An approval can be 30 days old |
 | Check when it passes, and put off its handover if need be | Motions that have passed keep their order and cannot be withdrawn. A stuck one would block the very motion that replaces the dead |
-| It stays open, and passes in the height before its handover | Chosen. There is one check, on fresh skip lists, and withdrawal and expiry work as for any open motion |
+| It stays open, and passes in the height before its handover unless too many are *absent* | Built, and it failed on real nodes. Two of six were killed, two others' seats were vacated about 15 s later, and the log halted. Absence takes 12 s of silence and most of 24 skip lists |
+| The same, after a roll call | Chosen. Withdrawal and expiry work as for any open motion |
 
-A validator that dies in the last seconds before the handover is not yet absent. The log then waits for it, as it would had it died just after.
+The roll call asks for signs of life, where absence only looked for signs of death. It takes the 16 heights of the notice, so it finds every validator that was dead at the last approval, and costs at most one hello from each.
+One that dies after its answer is not found. The log then waits for it, as it would had it died just after the handover.
+
+A hold used to put off a vacating like any other motion. In fault seed 40000142 it then shared its handover with a change of operators, and 4 of 10 left at once. It now goes back to being open.
 
 ## Which set judges an open block
 

@@ -28,17 +28,14 @@ impl Ledger {
             Arc::make_mut(&mut self.governance).end_height((height, self.now_us), beacon);
             self.hand_over(&self.governance.clone().enacted, height);
         }
-        self.pass_vacatings(height);
+        self.advance_vacatings(height);
         self.legacy.prune(&self.blocks);
         counted
     }
 
     /// G4. The motions that are due at this height wait for the next at which an era can end.
     pub fn put_off_changes(&mut self, height: u64) {
-        let scheduled = &mut Arc::make_mut(&mut self.governance).scheduled;
-        for passed in scheduled.iter_mut().filter(|passed| passed.height <= height) {
-            passed.height += lattice_protocol::SNAPSHOT_HEIGHTS;
-        }
+        Arc::make_mut(&mut self.governance).put_off(height);
     }
 
     /// G5

@@ -1,6 +1,6 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
-use crate::{SECOND_US, sizing, upgrade::recode};
+use crate::{SECOND_US, sizing, upgrade::recode, vacating::RollCall};
 use lattice_frozen::inheritance as old;
 use lattice_protocol::{
     Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Release, Rules,
@@ -19,7 +19,7 @@ const OPEN_FOR_US: u64 = 30 * DAY_US;
 const OWN_MOTIONS_AT_ONCE: u64 = 4;
 const OWN_MOTION_EVERY_US: u64 = 7 * DAY_US;
 /// So that its height is final, and can be read, before it takes effect.
-const NOTICE_HEIGHTS: u64 = 16;
+pub(crate) const NOTICE_HEIGHTS: u64 = 16;
 /// Leaders who hold every term from a new key's logging to the era's end know the next era's seed,
 /// and can choose a key that wins its terms. This makes that 12 terms, which stall the log anyway.
 const KEY_NOTICE_HEIGHTS: u64 = 48;
@@ -152,6 +152,9 @@ pub(crate) struct Governance {
     pub novices: Signers,
     /// See [`lattice_protocol::StakeChange::revision`]. A seat that is left out has 0.
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
+    pub roll_call: RollCall,
+    /// The motions that vacate seats and passed in the last height, as they were before that.
+    vacating: Vec<OpenMotion>,
 }
 
 /// The rules and the seats that are in force.
@@ -488,7 +491,17 @@ impl Governance {
 
     pub fn pass(&mut self, author: ValidatorId, present: Present, soonest: u64) {
         if let Some(open) = self.open.remove(&author) {
-            self.schedule(soonest, open.motion, present);
+            self.schedule(soonest, open.motion.clone(), present);
+            self.vacating.extend(open.motion.vacates().then_some(open));
+        }
+    }
+
+    /// G4. A motion that vacates seats is open again, since its roll call would be stale by then.
+    pub fn put_off(&mut self, height: u64) {
+        self.scheduled.retain(|passed| !passed.motion.vacates());
+        self.open.extend(self.vacating.drain(..).map(|open| (open.motion.validator, open)));
+        for passed in self.scheduled.iter_mut().filter(|passed| passed.height <= height) {
+            passed.height += SNAPSHOT_HEIGHTS;
         }
     }
 
@@ -518,6 +531,7 @@ impl Governance {
     /// G5
     pub fn end_height(&mut self, (height, now_us): (u64, u64), beacon: Digest) {
         self.open.retain(|_, open| now_us < open.expires_us);
+        self.vacating.clear();
         let due: Vec<_> = self.scheduled.extract_if(.., |passed| passed.height <= height).collect();
         self.novices = novices_after(&self.novices, due.iter().map(|passed| &*passed.motion));
         self.enacted = due.iter().flat_map(|passed| passed.motion.changes.clone()).collect();

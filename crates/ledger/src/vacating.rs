@@ -1,10 +1,11 @@
 //! When an approved motion that vacates seats passes (G12).
 //!
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
-//! good. So these pass only in the height before their handover, on what the log shows then.
+//! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenBlock, OpenMotion};
-use lattice_protocol::{Change, SNAPSHOT_HEIGHTS, ValidatorId};
+use crate::{Ledger, OpenBlock, OpenMotion, Validator, governance::NOTICE_HEIGHTS};
+use lattice_protocol::{Change, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// Why an approved motion cannot vacate its seats as things stand.
@@ -14,23 +15,59 @@ pub enum Obstacle {
     OtherLeavers,
     #[error("the new holders of seats {0:?} have yet to fetch the whole history")]
     Novices(Vec<ValidatorId>),
-    #[error("no quorum would stay, since validators {0:?} are absent")]
+    #[error("no quorum would stay, since validators {0:?} did not answer the last roll call")]
     Absent(Vec<ValidatorId>),
     #[error("seats are being added, or a block from before that is still open")]
     Growth,
 }
 
+/// Every validator is asked for a sign of life, since skip lists take too long to show the dead.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RollCall {
+    /// The log time at which it began, while it is under way.
+    since_us: Option<u64>,
+    /// Those who did not answer the last one.
+    missed: Signers,
+}
+
+impl RollCall {
+    /// Whether it had begun by that log time, and the validator has yet to answer.
+    pub fn awaits(&self, validator: &Validator, at_us: u64) -> bool {
+        self.since_us.is_some_and(|since_us| since_us <= at_us)
+            && validator.heard_us < self.since_us
+    }
+}
+
 impl Ledger {
-    /// Ends the height before one at which an era can end. The motions that have waited longest go first.
-    pub(crate) fn pass_vacatings(&mut self, height: u64) {
-        let handover = height + 1;
-        if !handover.is_multiple_of(SNAPSHOT_HEIGHTS) {
-            return;
+    /// G12: whether a hello of this validator would answer a roll call.
+    pub fn is_called(&self, id: ValidatorId) -> bool {
+        self.seats.contains(id) && self.governance.roll_call.awaits(self.validator(id), self.now_us)
+    }
+
+    /// The last step of every height.
+    pub(crate) fn advance_vacatings(&mut self, height: u64) {
+        let handover = height.next_multiple_of(SNAPSHOT_HEIGHTS);
+        let RollCall { since_us, missed } = &self.governance.roll_call;
+        if height + NOTICE_HEIGHTS == handover {
+            let call = RollCall { since_us: Some(self.now_us), missed: missed.clone() };
+            let call = self.ready_to_vacate(handover).next().map(|_| call).unwrap_or_default();
+            Arc::make_mut(&mut self.governance).roll_call = call;
+        } else if height + 1 == handover && since_us.is_some() {
+            let missed = self.seats.ids().filter(|&id| self.is_called(id)).collect();
+            Arc::make_mut(&mut self.governance).roll_call = RollCall { since_us: None, missed };
+            self.pass_vacatings(handover);
         }
-        let mut turns = Vec::from_iter(self.open_motions().filter_map(|open| {
-            let is_ready = open.earliest_vacating()? <= handover;
-            is_ready.then_some((open.approved_height, open.motion.validator))
-        }));
+    }
+
+    fn ready_to_vacate(&self, handover: u64) -> impl Iterator<Item = &OpenMotion> {
+        self.open_motions()
+            .filter(move |it| it.earliest_vacating().is_some_and(|at| at <= handover))
+    }
+
+    /// Those that have waited longest go first.
+    fn pass_vacatings(&mut self, handover: u64) {
+        let turn = |open: &OpenMotion| (open.approved_height, open.motion.validator);
+        let mut turns = Vec::from_iter(self.ready_to_vacate(handover).map(turn));
         turns.sort_unstable();
         for (_, author) in turns {
             // One that has just passed may have dropped it.
@@ -63,9 +100,8 @@ impl Ledger {
             return Some(Obstacle::Novices(novices));
         }
         let staying = self.seats.after(changes());
-        let absent = Vec::from_iter(staying.ids().filter(|&id| self.is_absent(id)));
-        let mut leavers = open.motion.changes.iter().filter_map(Change::unseats);
-        let is_harmful = absent.len() > staying.faulty() && leavers.any(|id| !self.is_absent(id));
-        is_harmful.then_some(Obstacle::Absent(absent))
+        let missed = self.governance.roll_call.missed.iter();
+        let missed = Vec::from_iter(missed.filter(|&id| staying.contains(id)));
+        (missed.len() > staying.faulty()).then_some(Obstacle::Absent(missed))
     }
 }

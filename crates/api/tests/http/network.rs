@@ -38,7 +38,7 @@ struct Greeter {
 
 impl Worker for Greeter {
     fn observe(&mut self, ledger: &Ledger, _: &lattice_planner::Planner) {
-        let is_due = ledger.awaits_hello(self.me);
+        let is_due = ledger.owes_hello(self.me);
         if is_due && !self.was_due {
             self.outputs.try_send(Output::Hello { probe_ns: 1_000_000 }).unwrap();
         }

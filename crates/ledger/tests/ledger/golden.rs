@@ -113,7 +113,9 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
     let blocks =
         shards.flat_map(|shard| slots.clone().map(move |n| block(shard, height + 1000 * n)));
     let mut entries: Vec<Entry> = blocks.map(|block| Entry::Block(signed(block))).collect();
-    for validator in (0..VALIDATORS).filter(|&v| is_up(v, height) && ledger.awaits_hello(v)) {
+    for validator in (0..VALIDATORS)
+        .filter(|&v| is_up(v, height) && (ledger.awaits_hello(v) || ledger.is_called(v)))
+    {
         let (seen_us, probe_ns) = (ledger.now_us(), probe_ns(validator, height));
         entries.push(Entry::Hello(signed(Hello { validator, seen_us, probe_ns })));
     }

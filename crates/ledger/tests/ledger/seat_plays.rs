@@ -147,6 +147,9 @@ impl Play<'_> {
         let (entries, petitions) = (self.entries(&before, height), self.petitions(&before, grows));
         let effects = self.net.after(SECOND / 2, &entries);
         self.follow(&effects);
+        if self.rng.random_bool(0.15) {
+            self.net.ledger.put_off_changes(height);
+        }
         self.net.ledger.govern(height, &petitions);
         let ledger = self.net.ledger.clone();
         ledger.handover().inspect(|changes| self.hand_over(&ledger, changes));

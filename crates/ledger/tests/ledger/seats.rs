@@ -46,6 +46,7 @@ impl Net {
 
     /// Returns how many validators there are then.
     fn end_era(&mut self) -> usize {
+        self.call_roll(48);
         [63, 64, 65].into_iter().for_each(|height| _ = self.ledger.govern(height, &[]));
         self.ledger.seats().count()
     }
@@ -61,9 +62,12 @@ impl Net {
         self.ledger.obstacle(self.ledger.open_motions().next().unwrap())
     }
 
-    fn lose(&mut self, dead: impl IntoIterator<Item = ValidatorId>) {
-        self.skip(dead);
-        self.wait(12);
+    /// Those whom leaders skip are dead.
+    fn call_roll(&mut self, height: u64) {
+        self.log(&[]);
+        self.ledger.govern(height, &[]);
+        let answers = |id: &_| self.ledger.owes_hello(*id) && !self.skipped.contains(id);
+        self.greet(Vec::from_iter(self.ledger.seats().ids().filter(answers)));
     }
 }
 
@@ -161,8 +165,8 @@ fn open_rules_are_dropped_once_another_size_makes_them_unsafe_and_never_undo_tha
 fn the_living_keep_their_seats_while_no_quorum_would_stay_and_the_dead_do_not() {
     let mut net = Net::new(10, 1, 2);
     net.agree(0, &each(4..7, vacate));
-    // They die after the last approval.
-    net.lose(7..10);
+    // They die after the last approval, and too late to count as absent.
+    net.skipped = vec![7, 8, 9];
     assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Absent(vec![7, 8, 9]))));
     net.agree(1, &each(7..10, vacate));
     assert_eq!((net.end_era(), net.ledger.open_motions().count()), (7, 0));
@@ -266,11 +270,26 @@ fn a_vacating_has_its_notice_and_goes_before_other_seats_own_motions() {
     net.ledger.govern(49, &approvals(&vacating, 0..7));
     assert_eq!(net.end_era(), 7);
     let moving = [Change::Address { validator: 1, address: "moved:1".into() }];
+    net.call_roll(112);
     net.ledger.govern(127, &[motion(&net, 1, &moving)]);
     for (height, changes) in [(128, [vacate(6)]), (192, moving)] {
         net.ledger.govern(height, &[]);
         assert_eq!(net.ledger.handover(), Some(&changes[..]));
     }
+}
+
+#[test]
+fn a_vacating_that_a_hold_puts_off_must_pass_again() {
+    let mut net = Net::new(10, 1, 2);
+    net.agree(0, &each(7..10, vacate));
+    net.call_roll(48);
+    net.ledger.govern(63, &[]);
+    assert_eq!(net.ledger.scheduled().len(), 1);
+    net.ledger.put_off_changes(64);
+    net.ledger.govern(64, &[]);
+    net.agree(1, &[seat(6, 0)]);
+    assert_eq!(net.obstacle(), Some(Obstacle::OtherLeavers));
+    assert_eq!([net.end_era(), net.end_era()], [10, 7]);
 }
 
 #[test]
