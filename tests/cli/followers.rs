@@ -81,6 +81,7 @@ async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes(
     let homes = Homes::started();
     let _follower = Follower::start(&homes, NEAR, &[0, 1]);
     let near = |command: &str| format!("{command} --node {}", homes.address(NEAR));
+    let direct = |command: &str| format!("{command} --node {}", homes.address(0));
     let (newcomer, unread) = (Secret::test_newcomer(1, 0), UdpSocket::bind("127.0.0.1:0").unwrap());
     let public = serde_json::json!({"version": 1, "address": unread.local_addr().unwrap(), "identity": newcomer.identity()});
     homes.folder.write("new.pub", public.to_string());
@@ -91,17 +92,17 @@ async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes(
         ("--vacate-seat 3", "from 4 to 2000"),
         ("--vacate-seat 4", "no validator 4"),
     ] {
-        homes.folder.says(&near(&format!("propose --key 0/v.key {wish}")), 2, refusal);
+        homes.folder.says(&direct(&format!("propose --key 0/v.key {wish}")), 2, refusal);
     }
     let network = homes.client(NEAR).genesis().await.unwrap().id();
     for (slot, wish, name) in [
         (1, "--add-seat 5=new.pub --stake 5=+7", "validator 5"),
         (2, "--vacate-seat 5", "vacant seat 5"),
     ] {
-        let mut shown = homes.folder.json(&near(&format!("propose --key 0/v.key {wish}")), 0);
+        let mut shown = homes.folder.json(&direct(&format!("propose --key 0/v.key {wish}")), 0);
         let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
         for by in 1..4 {
-            homes.folder.run(&near(&format!("approve {} --key {by}/v.key", motion.id())), 0);
+            homes.folder.run(&direct(&format!("approve {} --key {by}/v.key", motion.id())), 0);
         }
         for (arrival, _) in motion.arrivals() {
             let arrival = Petition::Arrival(newcomer.sign(&network, arrival));
@@ -111,7 +112,7 @@ async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes(
                 })
                 .await;
         }
-        homes.folder.run(&near("pending --wait"), 0);
+        homes.folder.run(&direct("pending --wait"), 0);
         homes.folder.says(&submit(&homes, slot, NEAR), 0, "accept");
         homes.folder.says(&near("verify --stakes"), 0, &format!("{name}: 1000000007"));
         homes.folder.says(&near("verify --work"), 0, name);

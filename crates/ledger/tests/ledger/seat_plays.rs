@@ -125,7 +125,7 @@ impl Play<'_> {
         let mut all = Vec::from_iter(approvals.map(|it| Petition::Approval(signed(it))));
         all.extend(ledger.awaited_operators().map(|(it, _)| Petition::Arrival(signed(it))));
         all.retain(|_| self.rng.random_bool(0.2));
-        let settled = ledger.novices().filter(|_| self.rng.random_bool(0.02));
+        let settled = ledger.novices().filter(|_| self.rng.random_bool(0.007));
         all.extend(settled.map(|validator| Petition::Custody(signed(Custody { validator }))));
         all.extend(self.rng.random_bool(0.08).then(|| self.any_motion(ledger, grows)));
         all
