@@ -64,3 +64,14 @@ The simulator comes close to the run on unlimited uplinks once it is given these
 
 The question is not answered: the target has not been shown on real machines. Our estimate of the cores was too low.
 The next run should use `workload = "chain"`, or size `memory` blocks as lanes run them, on about twice the cores. If heights stay long then, the fault is the nodes'.
+
+## The second question
+
+With [test machines that keep their planned speed](cold-slices.md), 200 validators on one host carry 57 blocks a second as simulated: heights of 0.38 s against 0.36.
+A quiet 32-core host is 73% busy with 900 validators at a ninth of that rate, and their loops wait 280 ms a second for a core. So it cannot answer these:
+
+- Do 1,023 real validators meet the goals in the four large scenarios, where their hosts have room?
+- Were the heights of 1.2 s the nodes' fault or the hosts'? A core of each host was unexplained, and we suspect that the VM's network tunnel used it up.
+
+Last time a validator cost 62 ms/s, and 47 ms/s were unexplained. With 15 for its lanes at a share of 0.002, that is 127 cores in the calm. All of a host's validators work at the same moment, so hosts should be under half busy.
+Small hosts give each tunnel less to do. We take 114 of three cores, with nine validators each.
