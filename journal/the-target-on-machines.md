@@ -73,5 +73,5 @@ A quiet 32-core host is 73% busy with 900 validators at a ninth of that rate, an
 - Do 1,023 real validators meet the goals in the four large scenarios, where their hosts have room?
 - Were the heights of 1.2 s the nodes' fault or the hosts'? A core of each host was unexplained, and we suspect that the VM's network tunnel used it up.
 
-Last time a validator cost 62 ms/s, and 47 ms/s were unexplained. With 15 for its lanes at a share of 0.002, that is 127 cores in the calm. All of a host's validators work at the same moment, so hosts should be under half busy.
+Last time a validator cost 62 ms/s, and 47 ms/s were unexplained. With 25 for its lanes at a share of 0.005, that is 137 cores in the calm. All of a host's validators work at the same moment, so hosts should be under half busy.
 Small hosts give each tunnel less to do. We take 114 of three cores, with nine validators each.

@@ -8,7 +8,9 @@ use crate::{
     summary::Summary,
     tell,
 };
-use std::{collections::BTreeSet, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    collections::BTreeSet, num::NonZeroU16, path::PathBuf, process::ExitCode, time::Duration,
+};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -42,12 +44,15 @@ pub struct TimingArgs {
     /// What each entry adds to its height, up to 10ms. It is far more where nodes share cores [default: 20us]
     #[arg(long, value_name = "TIME", value_parser = parse_entry_cost)]
     entry_cost: Option<Duration>,
+    /// The cores that all nodes share, as in a run. It needs a scenario with lines [default: one each]
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["height_interval", "vote_round", "entry_cost"])]
+    cores: Option<NonZeroU16>,
 }
 
 impl TimingArgs {
     pub fn timing(&self) -> Timing {
-        let Self { height_interval, vote_round, entry_cost } = *self;
-        Timing { height_interval, vote_round, entry_cost }
+        let Self { height_interval, vote_round, entry_cost, cores } = *self;
+        Timing { height_interval, vote_round, entry_cost, cores }
     }
 }
 
@@ -68,6 +73,9 @@ fn parse_within(text: &str, least: Duration, most: Duration) -> Result<Duration,
 pub(crate) fn note_what_has_no_effect(scenario: &Scenario, timing: Timing) {
     if scenario.lines.is_some() && !timing.follows_lines(scenario) {
         tell!("note: an option fixes the log's times, so the scenario's lines have no effect");
+    }
+    if scenario.lines.is_none() && timing.cores.is_some() {
+        tell!("note: --cores has no effect on a scenario without lines; add `lines = {{}}` to it");
     }
     let kinds = scenario.events.iter().map(|event| event.kind);
     for name in kinds.filter(has_no_effect).map(|kind| kind.name()).collect::<BTreeSet<_>>() {

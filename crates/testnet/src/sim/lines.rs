@@ -2,9 +2,11 @@
 //! so a height's time comes from its size, the distances, the losses and who is down.
 
 mod collecting;
+mod cores;
 mod costs;
 mod meter;
 mod patience;
+mod spares;
 mod spreading;
 mod timetable;
 mod wires;
@@ -19,6 +21,7 @@ use crate::{
     records::{Measurements, Step, Views},
 };
 use collecting::{Certified, Collection};
+use cores::Cores;
 use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
@@ -29,8 +32,9 @@ use lattice_protocol::{Entry, Signers, ValidatorId};
 use patience::Patience;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use spares::Spares;
 use spreading::Spread;
-use std::sync::Arc;
+use std::{num::NonZeroU16, sync::Arc};
 use wires::Wires;
 
 /// Until a sender repeats an entry that its leader has not logged.
@@ -59,6 +63,7 @@ pub(super) struct Lines {
     /// It counts those that fail too.
     view: u64,
     views: Views,
+    spares: Spares,
 }
 
 fn keep_sooner(time_us: &mut Option<u64>, other_us: Option<u64>) {
@@ -71,8 +76,8 @@ fn nth_soonest(times_us: &mut [u64], nth: usize) -> Option<u64> {
 }
 
 impl Lines {
-    pub fn new(plan: Arc<Plan>) -> Self {
-        let wires = Wires::new(plan);
+    pub fn new(plan: Arc<Plan>, shared_cores: Option<NonZeroU16>) -> Self {
+        let wires = Wires::new(plan, Cores::new(shared_cores));
         let (everyone, zeros) = (Vec::from_iter(wires.everyone()), vec![0; wires.everyone().len()]);
         Self {
             wires,
@@ -86,6 +91,7 @@ impl Lines {
             poll_us: 0,
             patience: Patience::new(),
             view: 0,
+            spares: Spares::default(),
             views: Views::default(),
         }
     }
@@ -120,14 +126,15 @@ impl Lines {
         (now_us, deadline_us): (u64, u64),
     ) -> Option<(Certified, Vec<Option<u64>>)> {
         let wires = &mut self.wires;
-        let seen_us = |spread: &mut Spread| {
-            let mut seen_us = Vec::from_iter(spread.arrivals_us().map(|it| Some(it? + check_us)));
+        let seen_us = |wires: &mut Wires, spread: &mut Spread| {
+            let mut seen_us = spread.check(wires, check_us);
             seen_us[usize::from(leader)] = Some(now_us);
             seen_us
         };
-        let mut votes = Collection::new(wires, leader);
+        let mut votes = Collection::new(wires, leader, &self.spares.resting_in(self.view, wires));
         spread.send_to_all(wires, &self.signers, now_us);
-        votes.vote(wires, &seen_us(&mut spread));
+        let ready_us = seen_us(wires, &mut spread);
+        votes.vote(wires, &ready_us);
 
         let busy_us = spread.busy_us(wires);
         let grace_us = busy_us.map_or(0, |busy_us| busy_us + wires.usual_round_trip_us(leader) / 2);
@@ -143,13 +150,17 @@ impl Lines {
                 let heard = requests.extract_if(.., |&mut (_, at_us)| at_us <= due_us);
                 let wanting = Signers::from_iter(heard.map(|(peer, _)| peer));
                 spread.send_again(wires, wanting, &votes.voters(wires, due_us), due_us);
-                votes.vote(wires, &seen_us(&mut spread));
+                let ready_us = seen_us(wires, &mut spread);
+                votes.vote(wires, &ready_us);
                 sent_us = due_us;
             }
         };
         let notarized = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
         self.signers = votes.voters(wires, notarized.at_us);
-        let seen_us = seen_us(&mut spread);
+        let seen_us = seen_us(wires, &mut spread);
+        if votes.has_prodded {
+            self.spares.call(self.view);
+        }
         self.note(Step::Proposed, [now_us]);
         self.note(Step::Heard, spread.first_pieces_us());
         self.note(Step::Voted, votes.cast_us.into_iter().flatten());
@@ -178,7 +189,8 @@ impl Lines {
     fn finalize(&mut self, leader: ValidatorId, notarized_us: u64) -> u64 {
         let ready_us = |it| self.wires.is_up(it).then(|| self.opened_us[usize::from(it)]);
         let ready_us = Vec::from_iter(self.wires.everyone().map(ready_us));
-        let mut votes = Collection::new(&self.wires, leader);
+        let resting = self.spares.resting_in(self.view, &self.wires);
+        let mut votes = Collection::new(&self.wires, leader, &resting);
         votes.vote(&mut self.wires, &ready_us);
         let until_us = notarized_us + micros(PRODDING_LASTS) + 8 * self.patience.answer_us();
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
@@ -193,6 +205,7 @@ impl Lines {
     /// next leader's poll another.
     fn fail_term(&mut self, now_us: u64, at_us: u64, is_leader_alive: bool) {
         self.idle(now_us, at_us.max(now_us) + self.patience.round_trip_us());
+        self.spares.call(self.view + 1);
         self.patience.give_up(is_leader_alive);
         self.poll_us = micros(POLL) + self.patience.answer_us();
     }
@@ -278,8 +291,6 @@ impl Network for Lines {
             self.seen_us[index] = seen_us.max(self.seen_us[index]);
             self.opened_us[index] = known_us.max(self.seen_us[index]);
         }
-        let work_us = check_us + 2 * (costs::SIGN_VOTE_US + costs::CERTIFICATE_US);
-        self.present.iter().for_each(|&it| self.wires.meter.note_work(it, work_us));
         let began_us = self.view_began_us();
         self.patience.note_notarization(began_us);
         self.awaited_until_us = self.patience.deadline_us().max(began_us + micros(SILENCE));

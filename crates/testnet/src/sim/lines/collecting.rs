@@ -8,7 +8,7 @@ use super::{
 use crate::sim::micros;
 use lattice_link::timers::TICK;
 use lattice_ordering::{MOST_COPIES, timers::PROD_EVERY};
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Signers, ValidatorId};
 use rand::RngExt;
 use std::ops::Range;
 
@@ -24,25 +24,46 @@ pub(super) struct Collection {
     /// By validator: when it cast its vote, and when the collector has that.
     pub cast_us: Vec<Option<u64>>,
     heard_us: Vec<Option<u64>>,
+    /// From when each could vote.
+    ready_us: Vec<Option<u64>>,
+    /// From when each wants to, which for a spare is its first prod.
+    willing_us: Vec<Option<u64>>,
+    pub has_prodded: bool,
 }
 
 impl Collection {
-    pub fn new(wires: &Wires, collector: ValidatorId) -> Self {
+    pub fn new(wires: &Wires, collector: ValidatorId, resting: &Signers) -> Self {
         let none = vec![None; wires.everyone().len()];
-        Self { collector, cast_us: none.clone(), heard_us: none }
+        let is_willing = |voter| voter == collector || !resting.contains(voter);
+        Self {
+            collector,
+            cast_us: none.clone(),
+            heard_us: none.clone(),
+            ready_us: none,
+            willing_us: wires.everyone().map(|voter| is_willing(voter).then_some(0)).collect(),
+            has_prodded: false,
+        }
     }
 
-    /// Each validator votes once it is ready, unless it has done so by then.
+    /// Each validator votes once it is ready, unless it was so before.
     pub fn vote(&mut self, wires: &mut Wires, ready_us: &[Option<u64>]) {
         for (voter, &ready_us) in (0..).zip(ready_us) {
-            let index = usize::from(voter);
-            if let Some(cast_us) = ready_us.map(|ready_us| ready_us + SIGN_VOTE_US + SYNC_US)
-                && self.cast_us[index].is_none_or(|earlier_us| cast_us < earlier_us)
+            let known_us = &mut self.ready_us[usize::from(voter)];
+            if ready_us.is_some_and(|ready_us| known_us.is_none_or(|known_us| ready_us < known_us))
             {
-                self.cast_us[index] = Some(cast_us);
-                let heard_us = wires.send(voter, self.collector, VOTE_BYTES, cast_us);
-                keep_sooner(&mut self.heard_us[index], heard_us);
+                *known_us = ready_us;
+                self.cast(wires, voter);
             }
+        }
+    }
+
+    fn cast(&mut self, wires: &mut Wires, voter: ValidatorId) {
+        let index = usize::from(voter);
+        if let Some((ready_us, willing_us)) = self.ready_us[index].zip(self.willing_us[index]) {
+            let cast_us = wires.work(voter, ready_us.max(willing_us), SIGN_VOTE_US) + SYNC_US;
+            keep_sooner(&mut self.cast_us[index], Some(cast_us));
+            let heard_us = wires.send(voter, self.collector, VOTE_BYTES, cast_us);
+            keep_sooner(&mut self.heard_us[index], heard_us);
         }
     }
 
@@ -92,13 +113,18 @@ impl Collection {
         // While most are silent they are more likely busy, and each gets one prod.
         let is_few = 3 * silent.len() <= 2 * wires.seated().len();
         let mut unready = Vec::new();
+        self.has_prodded = true;
         for voter in silent.repeat(if is_few { copies } else { 1 }) {
             let prodded_us = wires.send(self.collector, voter, REQUEST_BYTES, now_us);
             let (index, Some(prodded_us)) = (usize::from(voter), prodded_us) else { continue };
+            if self.willing_us[index].is_none() {
+                self.willing_us[index] = Some(prodded_us);
+                self.cast(wires, voter);
+            }
             if self.cast_us[index].is_some_and(|cast_us| cast_us <= prodded_us) {
                 let again_us = wires.send(voter, self.collector, VOTE_BYTES, prodded_us);
                 keep_sooner(&mut self.heard_us[index], again_us);
-            } else {
+            } else if self.ready_us[index].is_none_or(|ready_us| prodded_us < ready_us) {
                 unready.push((voter, prodded_us));
             }
         }
@@ -109,7 +135,10 @@ impl Collection {
     fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
-        let arrivals = wires.everyone().map(|to| wires.send(self.collector, to, bytes, now_us));
-        arrivals.map(|arrives_us| Some(arrives_us? + CERTIFICATE_US)).collect()
+        let known_us = wires.everyone().map(|to| {
+            let arrives_us = wires.send(self.collector, to, bytes, now_us)?;
+            Some(wires.work(to, arrives_us, CERTIFICATE_US))
+        });
+        known_us.collect()
     }
 }

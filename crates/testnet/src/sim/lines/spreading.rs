@@ -9,6 +9,7 @@ use crate::sim::micros;
 use lattice_ordering::{Route, Shape};
 use lattice_protocol::{Signers, ValidatorId};
 use rand::seq::SliceRandom;
+use std::ops::Range;
 
 /// The audience helps itself if the best helpers would each have to send more.
 const COPIES_FROM_A_HELPER: usize = 4;
@@ -18,13 +19,20 @@ pub(super) struct Spread {
     shape: Shape,
     /// By validator: when each piece that is under way will have come.
     pieces_us: Vec<Vec<u64>>,
+    /// From when it has enough of them until it has checked the batch.
+    checks_us: Vec<Option<Range<u64>>>,
 }
 
 impl Spread {
     pub fn new(wires: &Wires, leader: ValidatorId, bytes: usize) -> Self {
         let validators = wires.everyone().len();
         let shape = Shape::of(bytes, validators, wires.assumed_line(leader), wires.loss(leader));
-        Self { leader, shape, pieces_us: vec![Vec::new(); validators] }
+        Self {
+            leader,
+            shape,
+            pieces_us: vec![Vec::new(); validators],
+            checks_us: vec![None; validators],
+        }
     }
 
     /// For how long its leader expects pieces to keep the lines busy. `None` if it goes whole.
@@ -49,9 +57,17 @@ impl Spread {
         self.send(wires, self.shape.needed, to, voters, now_us);
     }
 
-    /// By validator: when it has the proposal, if enough is under way.
-    pub fn arrivals_us(&mut self) -> impl Iterator<Item = Option<u64>> {
-        self.pieces_us.iter_mut().map(|pieces_us| nth_soonest(pieces_us, self.shape.needed))
+    /// By validator: when it has checked the proposal, if enough is under way.
+    pub fn check(&mut self, wires: &mut Wires, check_us: u64) -> Vec<Option<u64>> {
+        let both = self.pieces_us.iter_mut().zip(&mut self.checks_us);
+        for (validator, (pieces_us, check)) in (0..).zip(both) {
+            if let Some(whole_us) = nth_soonest(pieces_us, self.shape.needed)
+                && check.as_ref().is_none_or(|check| whole_us < check.start)
+            {
+                *check = Some(whole_us..wires.work(validator, whole_us, check_us));
+            }
+        }
+        self.checks_us.iter().map(|check| Some(check.as_ref()?.end)).collect()
     }
 
     /// When each validator that gets any piece has its first.
@@ -85,8 +101,8 @@ impl Spread {
             self.shape.piece_bytes + if self.shape.is_whole() { 0 } else { PIECE_HEADER_BYTES };
         let mut has_us = vec![None; self.pieces_us.len()];
         let mut pass = |from, to: ValidatorId, at_us| {
-            let checked_us = wires.send(from, to, bytes, at_us)? + PIECE_US;
-            wires.meter.note_work(to, PIECE_US);
+            let arrives_us = wires.send(from, to, bytes, at_us)?;
+            let checked_us = wires.work(to, arrives_us, PIECE_US);
             keep_sooner(&mut has_us[usize::from(to)], Some(checked_us));
             Some((to, checked_us))
         };

@@ -1,6 +1,7 @@
 //! One message's way: the sender's uplink, the distance, losses, and the link's repairs.
 
 use super::{
+    cores::Cores,
     costs::{DATAGRAM_US, MESSAGE_US},
     meter::Meter,
     nth_soonest,
@@ -31,6 +32,7 @@ pub(super) struct Wires {
     pub rng: ChaCha8Rng,
     pub meter: Meter,
     uplinks: Vec<Timetable>,
+    cores: Cores,
 }
 
 fn datagrams(bytes: usize) -> usize {
@@ -46,20 +48,31 @@ fn handling_us(bytes: usize) -> u64 {
 }
 
 impl Wires {
-    pub fn new(plan: Arc<Plan>) -> Self {
+    pub fn new(plan: Arc<Plan>, cores: Cores) -> Self {
         let validators = plan.rules().validators.into();
         Self {
             conditions: vec![Condition::default(); validators],
             rng: plan.scenario.rng("wires", 0),
             meter: Meter::new(validators),
             uplinks: vec![Timetable::default(); validators],
+            cores,
             plan,
         }
     }
 
     pub fn forget_before(&mut self, now_us: u64) {
         self.uplinks.iter_mut().for_each(|uplink| uplink.forget_before(now_us));
+        self.cores.forget_before(now_us);
         self.meter.fold_the_past(now_us);
+    }
+
+    /// Returns when a job of the validator's loop is done. One that is away takes no core.
+    pub fn work(&mut self, validator: ValidatorId, at_us: u64, cpu_us: u64) -> u64 {
+        if !self.is_up(validator) {
+            return at_us + cpu_us;
+        }
+        self.meter.note_work(validator, cpu_us);
+        self.cores.run(validator, at_us, cpu_us)
     }
 
     pub fn is_up(&self, validator: ValidatorId) -> bool {
@@ -70,7 +83,7 @@ impl Wires {
         0..self.plan.rules().validators
     }
 
-    fn has_seat(&self, validator: ValidatorId) -> bool {
+    pub fn has_seat(&self, validator: ValidatorId) -> bool {
         !self.conditions[usize::from(validator)].has_no_seat
     }
 
