@@ -131,7 +131,11 @@ impl Lines {
             seen_us[usize::from(leader)] = Some(now_us);
             seen_us
         };
-        let mut votes = Collection::new(wires, leader, &self.spares.resting_in(self.view, wires));
+        let mut votes = Collection::new(
+            wires,
+            leader,
+            &self.spares.resting_in(self.view, self.patience.round_trip_us(), wires),
+        );
         spread.send_to_all(wires, &self.signers, now_us);
         let ready_us = seen_us(wires, &mut spread);
         votes.vote(wires, &ready_us);
@@ -189,7 +193,7 @@ impl Lines {
     fn finalize(&mut self, leader: ValidatorId, notarized_us: u64) -> u64 {
         let ready_us = |it| self.wires.is_up(it).then(|| self.opened_us[usize::from(it)]);
         let ready_us = Vec::from_iter(self.wires.everyone().map(ready_us));
-        let resting = self.spares.resting_in(self.view, &self.wires);
+        let resting = self.spares.resting_in(self.view, self.patience.round_trip_us(), &self.wires);
         let mut votes = Collection::new(&self.wires, leader, &resting);
         votes.vote(&mut self.wires, &ready_us);
         let until_us = notarized_us + micros(PRODDING_LASTS) + 8 * self.patience.answer_us();

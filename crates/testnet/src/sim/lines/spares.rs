@@ -6,6 +6,8 @@ use lattice_protocol::{Seats, Signers};
 
 /// Spares that were called go on voting until a multiple of so many views, as on nodes.
 const SHIFT_VIEWS: u64 = 16;
+/// No one rests from this usual round trip on.
+const FAR_US: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Spares {
@@ -13,8 +15,8 @@ pub(super) struct Spares {
 }
 
 impl Spares {
-    pub fn resting_in(&self, view: u64, wires: &Wires) -> Signers {
-        if view <= self.called_until {
+    pub fn resting_in(&self, view: u64, round_trip_us: u64, wires: &Wires) -> Signers {
+        if view <= self.called_until || round_trip_us >= FAR_US {
             return Signers::default();
         }
         let vacant = wires.everyone().filter(|&it| !wires.has_seat(it));
