@@ -13,7 +13,9 @@ use tokio::time::Instant;
 
 /// Doubted datagrams taken between two proofs: more than the largest message has.
 pub const TRUST: u32 = 1024;
-/// Those taken in a second after that, if no proven run speaks: our echoes may have no way back.
+/// Most pairs in a large network exchange fewer for hours, and need no proof.
+const PROOF_DUE_AFTER: u32 = 16;
+/// Those taken in a second once trust is used up, if no proven run speaks: our echoes may have no way back.
 pub const TRUST_REGAINED: u32 = 100;
 /// How far datagrams may overtake each other.
 pub const WINDOW: u64 = 1024;
@@ -141,6 +143,10 @@ impl Admission {
 
     pub fn spend(&mut self, datagrams: u32, now: Instant) -> bool {
         self.spent.admit(datagrams, PEER_ALLOWANCE, now)
+    }
+
+    pub fn is_proof_due(&self) -> bool {
+        self.trust_spent >= PROOF_DUE_AFTER
     }
 
     /// Of the proven run, if there is one.

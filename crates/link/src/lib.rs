@@ -12,6 +12,7 @@ mod fixtures;
 mod frame;
 mod kept;
 mod limiter;
+mod loss;
 mod mismatch;
 mod narrow;
 mod new_ports;
@@ -45,6 +46,7 @@ use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Place, payload_bytes};
 use kept::Kept;
 use lattice_protocol::{Committee, Secret, Signers, ValidatorId};
+use loss::Loss;
 use pacer::Pacer;
 use queue::{Destination, Parcel};
 use reassembly::{Reassembly, Repair};
@@ -61,8 +63,6 @@ const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS))
 const DOUBTED_RUNS_ECHOED: usize = 64;
 /// So few missing fragments are sent twice, which is cheaper than a further round trip.
 const REPAIRED_TWICE: usize = 8;
-/// [`Link::loss`] follows about so many of the latest fragments.
-const LOSS_SAMPLES: f64 = 128.0;
 const MOST_UNREADABLE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -129,7 +129,7 @@ pub struct Link {
     /// The claimed senders of datagrams that did not open.
     unreadable: BTreeSet<ValidatorId>,
     traffic: Traffic,
-    loss: f64,
+    loss: Loss,
 }
 
 impl Link {
@@ -162,7 +162,7 @@ impl Link {
             stranger: None,
             unreadable: BTreeSet::new(),
             traffic: Traffic::default(),
-            loss: 0.0,
+            loss: Loss::default(),
         }
     }
 
@@ -193,9 +193,10 @@ impl Link {
         Traffic { peers_silent, peers_detoured, ..self.traffic }
     }
 
-    /// The share of recent datagrams that were lost or overtaken on their way here. Liars can raise it.
+    /// The share of recent datagrams that were lost or overtaken on their way here. It is
+    /// zero unless many peers have shown a loss.
     pub fn loss(&self) -> f64 {
-        self.loss
+        self.loss.believed(self.committee.seats())
     }
 
     /// Whether it has lately shown that it is in this node's era.
@@ -241,10 +242,33 @@ impl Link {
         message: Bytes,
         socket: &mut dyn Socket,
     ) {
+        self.send_on(Routes::choose, priority, to, message, socket);
+    }
+
+    /// The same for what every node sends to every other. In a large network few of these check
+    /// their paths, since the echoes would outnumber all that the log needs.
+    pub fn send_chatter(
+        &mut self,
+        priority: Priority,
+        to: &[ValidatorId],
+        message: Bytes,
+        socket: &mut dyn Socket,
+    ) {
+        self.send_on(Routes::choose_for_chatter, priority, to, message, socket);
+    }
+
+    fn send_on(
+        &mut self,
+        choose: fn(&mut Routes, ValidatorId, Instant) -> Route,
+        priority: Priority,
+        to: &[ValidatorId],
+        message: Bytes,
+        socket: &mut dyn Socket,
+    ) {
         let to = Vec::from_iter(to.iter().copied().filter(|&peer| self.is_peer(peer)));
         self.note_repeats(&to, &message);
         let routes: Vec<_> =
-            to.iter().map(|&peer| (peer, self.routes.choose(peer, self.now))).collect();
+            to.iter().map(|&peer| (peer, choose(&mut self.routes, peer, self.now))).collect();
         let hedges: Vec<_> = to
             .iter()
             .filter_map(|&peer| Some((peer, self.routes.hedge(peer, self.now)?)))
@@ -305,6 +329,11 @@ impl Link {
         None
     }
 
+    /// Asks for no more repairs of messages that began to arrive before `time`.
+    pub fn give_up_repairs(&mut self, time: Instant) {
+        self.reassembly.give_up_on_those_before(time);
+    }
+
     /// The median over peers, and the wait for the uplink. What has not left yet must not be taken
     /// for lost.
     pub fn usual_round_trip(&self) -> Duration {
@@ -318,10 +347,10 @@ impl Link {
         self.pacer.release(now, socket);
         self.echoed.clear();
         self.kept.expire(now);
+        self.loss.expire(now);
         self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
         for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
-            self.uplink.note_loss(peer, 0.0);
             let seen = self.peers[usize::from(peer)].admission.highest_serial();
             let route = self.routes.choose(peer, now);
             self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
@@ -378,12 +407,18 @@ impl Link {
         let is_admitted = peer.admission.admit(serial, age, is_for_relay, now);
         // Only fragments count, since a train that sounds an uplink is meant to lose most of itself.
         if age == Age::Current
-            && matches!(content, Content::Delivery { body: Body::Fragment(..), .. })
+            && let Content::Delivery { body: Body::Fragment(place, _), .. } = content
         {
             let follows_a_gap = !peer.admission.has_seen(serial.saturating_sub(1));
-            self.loss += (f64::from(follows_a_gap) - self.loss) / LOSS_SAMPLES;
+            self.loss.note_fragment(follows_a_gap);
+            // A gap before a message may be of any age, such as that of an outage.
+            if follows_a_gap && place.index > 0 {
+                self.loss.note_loser(sender, now);
+                self.uplink.note_loss(sender, 0.0);
+            }
         }
-        if age == Age::Doubted {
+        if age == Age::Doubted && (peer.admission.is_proof_due() || self.routes.may_check_idly(now))
+        {
             self.routes.challenge(sender);
         }
         if let Content::Delivery { stamp, relays, .. } = &content {
@@ -469,6 +504,7 @@ impl Link {
             Control::Echo { stamp, relays, .. } => {
                 let round_trip = Duration::from_millis(self.stamp().wrapping_sub(stamp).into());
                 if relays.is_empty() && self.routes.has_missed_a_check(peer, round_trip, now) {
+                    self.loss.note_loser(peer, now);
                     self.uplink.note_missed_check(now);
                 }
                 self.routes.on_echo(peer, relays, round_trip, now);

@@ -40,11 +40,16 @@ pub struct Pacer {
     queues: [Queue; 3],
     /// The most that has waited or had only just left, since this was last taken.
     pub largest_burst: usize,
+    /// When a release last ended in the middle of a train.
+    train_paused: Option<Instant>,
+    /// The next came too late to make up for the pause.
+    pub has_held_up_a_train: bool,
 }
 
 impl Pacer {
     pub fn new(rate: f64) -> Self {
-        Self { rate, sent: Limiter::default(), queues: <_>::default(), largest_burst: 0 }
+        let (sent, queues, largest_burst, train_paused, has_held_up_a_train) = <_>::default();
+        Self { rate, sent, queues, largest_burst, train_paused, has_held_up_a_train }
     }
 
     pub fn push(&mut self, parcel: Parcel, priority: Priority, party: Party, now: Instant) {
@@ -72,6 +77,8 @@ impl Pacer {
         {
             self.sent.spend(parcel.cost() as f64, limit, now);
             parcel.send(socket);
+            self.has_held_up_a_train |= self.train_paused.is_some_and(|at| now - at > SENT_AT_ONCE);
+            self.train_paused = (parcel.haste > 1 && self.waiting() > 0).then_some(now);
         }
     }
 

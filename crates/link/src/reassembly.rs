@@ -22,6 +22,7 @@ struct Partial {
     count: u16,
     fragments: BTreeMap<u16, Vec<u8>>,
     bytes: usize,
+    began: Instant,
     touched: Instant,
     fruitless: u32,
 }
@@ -77,6 +78,7 @@ impl Reassembly {
             count: place.count,
             fragments: BTreeMap::new(),
             bytes: 0,
+            began: now,
             touched: now,
             fruitless: 0,
         });
@@ -120,6 +122,11 @@ impl Reassembly {
         }
         hopeless.into_iter().for_each(|key| _ = self.remove(key));
         repairs
+    }
+
+    pub fn give_up_on_those_before(&mut self, time: Instant) {
+        let old = self.partials.values_mut().filter(|partial| partial.began < time);
+        old.for_each(|partial| partial.fruitless = MAX_FRUITLESS);
     }
 
     fn remove(&mut self, key: (ValidatorId, u32)) -> Option<Partial> {

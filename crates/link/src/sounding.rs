@@ -6,7 +6,7 @@
 use crate::{
     DATAGRAM_BYTES,
     queue::with_headers,
-    timers::{LONGEST_TRAIN, SHORTEST_FULL_TRAIN, SLOW_BURST},
+    timers::{LONGEST_TRAIN, SHORTEST_FULL_TRAIN, SLOW_BURST, SLOW_BURST_ON_ORDINARY_LINE},
     train::Outcome,
 };
 
@@ -16,6 +16,8 @@ pub const HASTE: usize = 3;
 const SHARE_USED: f64 = 0.95;
 /// In bytes a second. A line is taken to have the envelope's 100 Mbit/s until it has been sounded.
 pub const FIRST_RATE: f64 = SHARE_USED * 12.5e6;
+/// From here on, a higher rate is not urgent.
+pub const AMPLE_RATE: f64 = 0.8 * FIRST_RATE;
 pub const LEAST_RATE: f64 = 64e3;
 /// A train is then about as fast as one core can tag and send datagrams.
 pub const MOST_RATE: f64 = 200e6;
@@ -78,8 +80,10 @@ impl Sounding {
             self.rate = self.former_rate;
             return false;
         }
-        // A short train may have passed only because the queue had room for it.
-        let factor = factor.clamp(1.0 / STEEPEST_FALL, if is_full { f64::MAX } else { 1.0 });
+        // A short train may have passed only because the queue had room for it, and one that
+        // was held up because the queue drained meanwhile.
+        let may_rise = is_full && !outcome.was_held_up;
+        let factor = factor.clamp(1.0 / STEEPEST_FALL, if may_rise { f64::MAX } else { 1.0 });
         self.rate = (self.rate * factor).clamp(LEAST_RATE, MOST_RATE);
         if outcome.passed < CUT_BELOW {
             self.length = self.full_length();
@@ -90,7 +94,7 @@ impl Sounding {
         let may_overflow =
             self.length < telling_length && self.suspected_loss > outcome.lost + LOSS_MARGIN;
         let goes_on = match is_full {
-            true => outcome.passed > WHOLE_ABOVE && self.wants_more(),
+            true => may_rise && outcome.passed > WHOLE_ABOVE && self.wants_more(),
             false => may_overflow || self.wants_more(),
         };
         // The witnesses' own lines may be thin, so no train is longer than it must be.
@@ -118,7 +122,9 @@ impl Sounding {
 
 /// Whether a burst of so many bytes takes long enough to make a higher rate worth looking for.
 pub fn is_slow(burst: usize, rate: f64) -> bool {
-    rate < MOST_RATE && burst as f64 > rate * SLOW_BURST.as_secs_f64()
+    let is_ordinary = (AMPLE_RATE..2.0 * FIRST_RATE).contains(&rate);
+    let longest = if is_ordinary { SLOW_BURST_ON_ORDINARY_LINE } else { SLOW_BURST };
+    rate < MOST_RATE && burst as f64 > rate * longest.as_secs_f64()
 }
 
 fn datagrams_in(bytes: f64) -> usize {

@@ -80,6 +80,8 @@ pub const SLOW_LOOK_UP: Duration = ms(100);
 pub const REPAIR_RETRY: Retry = Retry::between(ticks(1), secs(2)).growing(200, 3);
 /// After a message was last wanted. Many requests for it can be lost in that time.
 pub const MESSAGE_KEPT_FOR: Duration = secs(30);
+/// Long enough for a third of a large network to send a node something.
+pub const LOSS_REMEMBERED_FOR: Duration = secs(120);
 
 // Pacing.
 
@@ -97,6 +99,8 @@ pub const HISTORY_QUEUED_FOR: Duration = ms(500);
 
 /// A burst that takes longer is a reason to look for a higher rate.
 pub const SLOW_BURST: Duration = ms(40);
+/// The same near the envelope's rate. Proposals are cut to fit that, and take half of this at most.
+pub const SLOW_BURST_ON_ORDINARY_LINE: Duration = ms(200);
 /// The first third of such a train fills a queue of over 30 ms.
 pub const SHORTEST_FULL_TRAIN: Duration = ms(50);
 /// The node's own messages wait behind a train.
@@ -108,7 +112,7 @@ pub const WITNESSES_AWAITED_FOR: Duration = secs(2);
 /// Lost fragments are common, and failing terms are not.
 pub const SOUNDINGS_APART: Duration = secs(60);
 pub const SOUNDINGS_APART_IN_A_STALL: Duration = secs(10);
-/// While a line of about the envelope's rate loses nothing. In a large network every node has slow bursts.
+/// While a line of about the envelope's rate loses nothing.
 pub const SOUNDINGS_APART_FOR_SPEED: Duration = secs(600);
 
 // Whom it listens to, and what it logs.

@@ -65,6 +65,8 @@ pub struct Outcome {
     pub lost: f64,
     /// The answers were held up, by a long queue or by busy hosts.
     pub was_late: bool,
+    /// The sender's own loop stood still while the train was leaving.
+    pub was_held_up: bool,
 }
 
 #[derive(Default)]
@@ -76,6 +78,7 @@ pub struct Train {
     /// When the answers to the first round are due, and those to the latest.
     due: Option<(Instant, Instant)>,
     was_late: bool,
+    pub was_held_up: bool,
 }
 
 impl Train {
@@ -132,7 +135,8 @@ impl Train {
         is_telling.then(|| {
             let passed = (tail_arrived * questions) as f64 / (tail * questions_arrived) as f64;
             let lost = 1.0 - arrived as f64 / sent as f64;
-            Outcome { passed: passed.min(1.0), tail_arrived, lost, was_late: self.was_late }
+            let Self { was_late, was_held_up, .. } = *self;
+            Outcome { passed: passed.min(1.0), tail_arrived, lost, was_late, was_held_up }
         })
     }
 

@@ -7,7 +7,7 @@ use crate::{
     frame::Control,
     queue::{Destination, Parcel},
     routes::Route,
-    sounding::{FIRST_RATE, HASTE, Sounding, is_slow},
+    sounding::{AMPLE_RATE, FIRST_RATE, HASTE, Sounding, is_slow},
     timers::{
         GAP_BEFORE_QUESTIONS, GRACE, SOUNDINGS_APART, SOUNDINGS_APART_FOR_SPEED,
         SOUNDINGS_APART_IN_A_STALL,
@@ -29,8 +29,6 @@ const MISSED_CHECKS: Limit = Limit::per_second(3);
 const MOST_TO_ONE_WITNESS: usize = WINDOW as usize / 2;
 /// A long train is cut into about so many runs, each for one witness and one system call.
 const RUNS: usize = 256;
-/// From here on, a higher rate is not urgent.
-const AMPLE_RATE: f64 = 0.8 * FIRST_RATE;
 
 pub struct Uplink {
     rng: StdRng,
@@ -129,7 +127,10 @@ impl Link {
                 self.send_train(sounding, socket);
             }
             None => {}
-            Some((mut sounding, train)) if train.is_over(now) => {
+            Some((mut sounding, mut train)) if train.is_over(now) => {
+                // Below the envelope's rate, a guess that is too high does less harm than none.
+                train.was_held_up =
+                    std::mem::take(&mut self.pacer.has_held_up_a_train) && rate >= AMPLE_RATE;
                 let goes_on = sounding.goes_on_after(train.outcome());
                 self.pacer.rate = sounding.rate;
                 if goes_on { self.send_train(sounding, socket) } else { self.end(&sounding) }

@@ -18,7 +18,7 @@ pub use roll_call::Attendance;
 
 use super::frame::{Control, MAX_RELAYS, Path};
 use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
-use budget::{Budget, DETOUR_CHECK, Need};
+use budget::{Budget, DETOUR_CHECK, DIRECT_CHECK, Need};
 use check::{Check, is_within};
 use hedge::Sample;
 use lattice_protocol::{Seats, ValidatorId};
@@ -112,6 +112,8 @@ pub struct Routes {
     /// Peers that have fallen silent since any answered directly.
     silent_in_a_row: usize,
     budget: Budget,
+    /// For checks that may be left out. They must not use up what a search needs.
+    idle_budget: Budget,
     ways: Ways,
     search: Search,
     errands: Vec<Errand>,
@@ -139,6 +141,7 @@ impl Routes {
             usual_tries: 1.0,
             silent_in_a_row: 0,
             budget: Budget::new(seats.count()),
+            idle_budget: Budget::new(seats.count()),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),
@@ -151,6 +154,7 @@ impl Routes {
         let old = std::mem::replace(&mut self.seats, seats.clone());
         self.peers.resize_with(seats.id_space(), Peer::default);
         self.budget.share_among(seats.count());
+        self.idle_budget.share_among(seats.count());
         for leaver in old.ids().filter(|&id| !seats.contains(id)) {
             self.peers[usize::from(leaver)] = Peer::default();
             for set in [&mut self.checking, &mut self.silent, &mut self.slow, &mut self.stirring] {
@@ -227,6 +231,19 @@ impl Routes {
             self.widen(peer, now);
         }
         Route { relays, is_checked }
+    }
+
+    /// The same, with a check only if the budget allows.
+    pub fn choose_for_chatter(&mut self, peer: ValidatorId, now: Instant) -> Route {
+        let costs_a_check = !self.silent.contains(&peer) && self.peer(peer).direct.is_due(now);
+        match costs_a_check && !self.may_check_idly(now) {
+            true => Route::default(),
+            false => self.choose(peer, now),
+        }
+    }
+
+    pub fn may_check_idly(&mut self, now: Instant) -> bool {
+        self.idle_budget.spend(DIRECT_CHECK, Need::Own, now)
     }
 
     /// The routes for the echo of a datagram that came through `relays`. An echo is small, and it

@@ -62,6 +62,8 @@ pub struct Mesh {
     pub jitter: Duration,
     /// It must divide a tick.
     pub step: Duration,
+    /// In steps. A busy host lets a node send what is due only now and then.
+    pub paces_every: usize,
     pub datagrams_sent: u64,
     pub rng: StdRng,
     ports: Vec<Port>,
@@ -95,12 +97,27 @@ impl Mesh {
             dropped_by_queues: 0,
             jitter: Duration::ZERO,
             step: STEP,
+            paces_every: 1,
             datagrams_sent: 0,
             rng,
             ports: (0..size).map(|_| Port::default()).collect(),
             busy_until: vec![now; size.into()],
             in_flight: BTreeMap::new(),
             steps: 0,
+        }
+    }
+
+    /// Every seat of the next era goes on or starts, and all others stop.
+    pub fn enter(&mut self, committee: &Arc<Committee>) {
+        let (seats, now) = (committee.seats(), self.now);
+        self.ports = (0..seats.id_space()).map(|_| Port::default()).collect();
+        self.busy_until.resize(seats.id_space(), now);
+        for (me, port) in (0..).zip(&mut self.ports) {
+            match self.links.get_mut(usize::from(me)) {
+                Some(link) => link.enter(committee.clone(), secret(me), port),
+                None => self.links.push(Link::new(committee.clone(), secret(me), me, 0, now)),
+            }
+            self.dead.extend((!seats.contains(me)).then_some(me));
         }
     }
 
@@ -132,7 +149,9 @@ impl Mesh {
         self.steps += 1;
         for from in self.living() {
             let node = usize::from(from);
-            if self.links[node].pacer.next_release(self.now).is_some() {
+            if self.links[node].pacer.next_release(self.now).is_some()
+                && self.steps.is_multiple_of(self.paces_every)
+            {
                 self.links[node].pace(self.now, &mut self.ports[node]);
             }
             if (self.steps + node)

@@ -5,6 +5,7 @@ mod pacing;
 mod repair;
 mod replay;
 mod roll_call;
+mod seats;
 mod trains;
 
 use super::{frame::Path, kept::KEPT_BYTES, *};
@@ -348,4 +349,20 @@ fn a_stranger_is_refused_and_both_sides_learn_why() {
         now += SECOND;
         assert_eq!(us.refusal(SECOND, now), None);
     }
+}
+
+#[test]
+fn chatter_checks_every_path_of_a_small_network_and_few_of_a_large_one() {
+    let checked = |validators| {
+        let mut us = unpaced(Link::new(committee(validators), secret(0), 0, 0, Instant::now()));
+        let mut sent = Datagrams::new();
+        us.send_chatter(Priority::Own, &Vec::from_iter(1..validators), "mark".into(), &mut sent);
+        let is_stamped = |(peer, datagram): &(_, &Vec<u8>)| {
+            let content = frame::open(&us.keys(*peer)[1], datagram).unwrap().1;
+            matches!(content, Content::Delivery { stamp: 1.., .. })
+        };
+        (1..).zip(&sent).filter(is_stamped).count()
+    };
+    assert_eq!(checked(100), 99);
+    assert!((30..100).contains(&checked(900)));
 }

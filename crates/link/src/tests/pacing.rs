@@ -85,12 +85,23 @@ fn a_line_that_is_overloaded_without_a_break_is_found_too() {
 }
 
 #[test]
-fn a_relay_on_a_line_of_the_envelope_sounds_it_once_and_then_seldom() {
+fn a_line_of_the_envelope_is_not_sounded_for_proposals_and_seldom_for_longer_bursts() {
     let mut mesh = mesh(100.0, 0);
-    burst(&mut mesh, 20_000);
-    assert!(std::mem::take(&mut mesh.dropped_by_queues) > 0, "no train has filled the line");
-    (0..16).for_each(|_| _ = burst(&mut mesh, 20_000));
+    (0..16).for_each(|_| _ = burst(&mut mesh, 35_000));
     assert_eq!(mesh.dropped_by_queues, 0);
+    burst(&mut mesh, 100_000);
+    assert!(std::mem::take(&mut mesh.dropped_by_queues) > 0, "no train has filled the line");
+    (0..16).for_each(|_| _ = burst(&mut mesh, 100_000));
+    assert_eq!(mesh.dropped_by_queues, 0);
+}
+
+#[test]
+fn a_node_whose_loop_keeps_stalling_does_not_overrate_its_line() {
+    let mut mesh = mesh(100.0, 0);
+    mesh.paces_every = 25;
+    burst(&mut mesh, 100_000);
+    let share = mesh.links[0].uplink_rate() / (100.0 * MBIT_S);
+    assert!((0.8..1.0).contains(&share), "{share}");
 }
 
 #[test]

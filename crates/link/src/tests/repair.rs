@@ -59,3 +59,20 @@ fn requests_that_a_long_queue_makes_early_draw_one_fragment_in_all() {
     let drawn = receive(&mut peer, &early, now + SECOND).1;
     assert!(early.len() == 5 && drawn.iter().filter(|datagram| datagram.len() > 100).count() == 1);
 }
+
+#[test]
+fn a_third_that_skips_datagrams_cannot_make_the_network_look_lossy() {
+    let loss_seen = |skipping| {
+        let mut mesh = Mesh::new(31, 0);
+        mesh.congestion = Box::new(move |from, _| {
+            (1..=skipping).contains(&from).then_some((Duration::ZERO, 0.3))
+        });
+        for sender in (1..31).rev().cycle().take(90) {
+            mesh.send(sender, &[0], vec![0; 30_000]);
+            mesh.idle(SECOND / 10);
+        }
+        mesh.links[0].loss()
+    };
+    assert_eq!(loss_seen(10), 0.0);
+    assert!(loss_seen(20) > 0.1);
+}

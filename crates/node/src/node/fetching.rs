@@ -17,6 +17,10 @@ use tokio::time::Instant;
 
 impl Node {
     pub(super) fn fetch(&mut self, gap: Option<Gap>, now: Instant) {
+        // The proposals of past views are fetched now. On a full line their repairs would cut the next.
+        if gap.is_some() {
+            self.network.link.give_up_repairs(self.overlay.view_began());
+        }
         self.catch_up.plan(gap, &self.chain, self.archive.len(), now);
         self.catch_up.drop_stale_goal(self.overlay.progress().finalized);
         if let Some(anchor) = self.catch_up.anchor() {

@@ -94,7 +94,8 @@ impl Network {
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
             if !to.is_empty() {
-                self.link.send_with(priority, &to, message.encode(), self.socket.as_mut());
+                let send = if is_chatter(&message) { Link::send_chatter } else { Link::send_with };
+                send(&mut self.link, priority, &to, message.encode(), self.socket.as_mut());
             }
             if is_for_me {
                 self.inbox.push_back((self.me, message));
@@ -249,6 +250,12 @@ impl Network {
             }
         }
     }
+}
+
+/// After a start, these pass between all pairs of nodes.
+fn is_chatter(message: &Message) -> bool {
+    use lattice_ordering::Message::{Answer, Ask, Mark};
+    matches!(message, Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)))
 }
 
 /// Handovers and a leaver's history fill their letters. Calls, offers and requests are short.
