@@ -14,7 +14,7 @@ const FEWEST_NEEDED: usize = 3;
 const SMALLEST_PIECE_BYTES: usize = 1700;
 /// From here on most long pieces would wait for the link's repairs at each hop, while enough of the
 /// smallest get through without.
-const CUT_FINE_FROM_LOSS: f64 = 0.015;
+pub(crate) const LOSSY_FROM: f64 = 0.015;
 /// With the rest of its proposal, it fits one message of the link.
 const LONGEST_WHOLE_AMONG_FEW: usize = 496 << 10;
 /// All the lines on a proposal's way take no longer than this for it, so that its view does not time out.
@@ -38,7 +38,7 @@ impl Shape {
     pub fn of(bytes: usize, validators: usize, line: f64, loss: f64) -> Self {
         let width = relay_width(validators);
         let burst = (line.min(ORDINARY_LINE) * BURST.as_secs_f64()) as usize;
-        let wanted = if loss < CUT_FINE_FROM_LOSS { burst / width } else { 0 };
+        let wanted = if loss < LOSSY_FROM { burst / width } else { 0 };
         let needed = bytes.div_ceil(wanted.max(SMALLEST_PIECE_BYTES)).min(MOST_NEEDED);
         // Among few, the leader would send hardly less in pieces.
         if needed < FEWEST_NEEDED || (width <= FEWEST_NEEDED && bytes <= LONGEST_WHOLE_AMONG_FEW) {

@@ -177,7 +177,7 @@ impl World {
         let (now, validators) = (self.now, self.setting.validators);
         let overlay = &mut self.nodes[usize::from(me)].overlay;
         let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + PACE);
-        let Some(view) = overlay.view_to_propose(false, now).filter(|_| is_rested) else { return };
+        let Some(view) = overlay.view_to_propose(now).filter(|_| is_rested) else { return };
         let first = self.views.iter().find(|it| term_of(it.number) == term_of(view));
         if first.is_some_and(|first| now >= first.proposed + overlay.longest_term()) {
             return overlay.resign(now);

@@ -12,10 +12,18 @@ use tokio::time::Instant;
 
 /// At 30% loss each way one prod brings a vote half of the time, and three nearly always do.
 pub const MOST_COPIES: usize = 3;
+/// Up to so many peers get those copies even if no loss has been seen.
+const FEW_SILENT: usize = 64;
+/// While so many votes come in a tick, the rest are on their way, and prods would only hold them up.
+const FLOWING_VOTES: usize = 8;
+/// Liars can make votes trickle in, so they put prods off by only so many ticks.
+const MOST_TICKS_OF_FLOW: u8 = 5;
 
 #[derive(Default)]
 pub struct Collection {
     pub tally: Tally,
+    /// Since the last tick.
+    new_votes: usize,
     prodding: Option<Prodding>,
 }
 
@@ -23,6 +31,7 @@ struct Prodding {
     next: Instant,
     until: Instant,
     has_begun: bool,
+    ticks_of_flow: u8,
 }
 
 impl Overlay {
@@ -38,19 +47,27 @@ impl Overlay {
         let next = if is_urgent { now } else { now + self.repair_pause() };
         let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
         let prodding = &mut self.collections.entry(topic).or_default().prodding;
-        prodding.get_or_insert(Prodding { next, until, has_begun: false }).until = until;
+        prodding
+            .get_or_insert(Prodding { next, until, has_begun: false, ticks_of_flow: 0 })
+            .until = until;
     }
 
     pub(super) fn prod_the_silent(&mut self, now: Instant) {
         let (next, mut prods) = (now + self.repair_pause(), Vec::new());
-        let seats = self.committee.seats();
-        for (&(view, kind), Collection { tally, prodding }) in &mut self.collections {
+        let (seats, is_lossy) = (self.committee.seats(), self.is_lossy());
+        for (&(view, kind), Collection { tally, new_votes, prodding }) in &mut self.collections {
+            let is_flowing = std::mem::take(new_votes) >= FLOWING_VOTES;
             prodding.take_if(|prodding| now >= prodding.until);
             if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
+                if is_flowing && !is_lossy && prodding.ticks_of_flow < MOST_TICKS_OF_FLOW {
+                    prodding.ticks_of_flow += 1;
+                    continue;
+                }
                 prodding.next = next;
                 let silent: Vec<_> = seats.ids().filter(|&peer| !tally.has(peer)).collect();
                 // While most are silent they are more likely busy, and copies would be dear.
-                let is_few = silent.len() * 3 <= seats.count() * 2;
+                let is_few = silent.len() * 3 <= seats.count() * 2
+                    && (is_lossy || silent.len() <= FEW_SILENT);
                 let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
                 let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
                 prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));
@@ -72,9 +89,11 @@ impl Overlay {
                 self.give_up(now);
             }
         }
-        let Some(Collection { tally, .. }) = self.collections.get_mut(&(view, kind)) else {
+        let Some(Collection { tally, new_votes, .. }) = self.collections.get_mut(&(view, kind))
+        else {
             return;
         };
+        *new_votes += usize::from(!tally.has(from));
         let count = tally.add(from, vote, &self.committee);
         count.forgers.into_iter().for_each(|peer| self.blame(peer, "forged a vote"));
         let Some(quorum) = count.quorum else { return };

@@ -2,7 +2,7 @@
 
 use super::{Overlay, lottery::Standing};
 use crate::{
-    Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket,
+    Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket, next_term_start,
     term::starts_term,
     term_of,
     timers::{CONTEST, POLL},
@@ -27,9 +27,13 @@ impl Overlay {
         self.is_fit_to_lead = is_fit;
     }
 
-    /// The view that waits for this node's proposal, if any. `is_term_spent` if the batch of
-    /// [`Self::notarization`] used up the last term's time, so that no later one can be hidden.
-    pub fn view_to_propose(&self, is_term_spent: bool, now: Instant) -> Option<u64> {
+    /// The batch of [`Self::notarization`] is the last that its leader should make.
+    pub fn note_term_spent(&mut self) {
+        self.spent_in = Some(self.progress().notarized);
+    }
+
+    /// The view that waits for this node's proposal, if any.
+    pub fn view_to_propose(&self, now: Instant) -> Option<u64> {
         let view = self.progress().view;
         let (_, shown) = self.lottery.won(term_of(view))?;
         let has_proposed = self.own_proposal(view).is_some();
@@ -39,12 +43,18 @@ impl Overlay {
                 && now >= poll.began + POLL + self.timeouts.lag() / 2
                 && self.has_sample(poll)
         };
-        // The last leader may have had more time than we would allow ourselves.
-        let went_on = self.proposals.range(self.progress().notarized + 1..view).next().is_some();
-        let knows_locks = (is_term_spent && !went_on)
-            || self.end_of_failed_term().is_none()
-            || self.poll.as_ref().is_some_and(is_answered);
+        let knows_locks =
+            !self.may_have_missed_a_lock() || self.poll.as_ref().is_some_and(is_answered);
         (is_undisputed && knows_locks && !has_proposed && self.may_vote(view)).then_some(view)
+    }
+
+    /// Whether the last term has ended otherwise than by its last view or in a due resignation.
+    pub(super) fn may_have_missed_a_lock(&self) -> bool {
+        let Progress { view, notarized, .. } = self.progress();
+        let was_spent = self.spent_in == Some(notarized) && next_term_start(notarized) == view;
+        // The last leader may have had more time than we would allow ourselves.
+        let went_on = || self.proposals.range(notarized + 1..view).next().is_some();
+        self.end_of_failed_term().is_some() && (!was_spent || went_on())
     }
 
     /// The nullification that opened this view, if a higher notarization than ours may exist.
@@ -59,7 +69,11 @@ impl Overlay {
     pub(super) fn poll_for_locks(&mut self, now: Instant) {
         let view = self.progress().view;
         self.poll.take_if(|poll| poll.view != view);
-        let is_due = self.lottery.won(term_of(view)).is_some()
+        // Asking also repeats the nullification, and starts early what a late proposal may call for.
+        let is_of_use =
+            self.may_have_missed_a_lock() || self.is_lossy() || self.timeouts.delays.are_slow();
+        let is_due = is_of_use
+            && self.lottery.won(term_of(view)).is_some()
             && self.poll.as_ref().is_none_or(|poll| {
                 !self.has_sample(poll) && now >= poll.asked + self.repair_pause()
             });

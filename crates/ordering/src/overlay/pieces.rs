@@ -3,7 +3,7 @@
 //! What they make must be a proposal that the leader signed, whose header names its body. So a
 //! leader that codes badly, or cuts two proposals, only withholds or equivocates by other means.
 
-use super::{Action, Overlay};
+use super::Overlay;
 use crate::{Cut, Message, Piece, Proposal, next_term_start};
 use bytes::Bytes;
 use lattice_link::DATAGRAM_BYTES;
@@ -62,7 +62,7 @@ impl Assembly {
 
 impl Overlay {
     /// A piece can overtake the certificate that opens its view, which the proposal then brings. Or
-    /// its own notarization can overtake it, and it is still the quickest way to the batch.
+    /// its own notarization can overtake it.
     pub(super) fn on_piece(&mut self, from: ValidatorId, mut piece: Box<Piece>, now: Instant) {
         let (cut, leader) = (piece.parcel.message.cut, piece.leader());
         let current = self.progress().view;
@@ -92,10 +92,7 @@ impl Overlay {
         self.allow_for_proposal(cut.view, cut.bytes as usize);
         let Some(pieces) = enough else { return };
         match cut.join(pieces).filter(|proposal| proposal.leader() == leader) {
-            Some(Proposal { batch, .. }) if cut.view < current => {
-                let is_needed = self.notarization().is_some_and(|it| batch.is(&it.ballot.header));
-                self.actions.extend(is_needed.then_some(Action::Hold(batch)));
-            }
+            Some(Proposal { batch, .. }) if cut.view < current => self.hold_if_notarized(batch),
             // The leader signed every byte of it, and so answers for it.
             Some(proposal) => _ = self.admit(leader, proposal, now),
             None => self.blame(leader, "signed pieces that make no proposal"),

@@ -1,7 +1,7 @@
 //! Taking proposals, and passing them on.
 
 use super::{Action, Overlay, lottery::Standing};
-use crate::{Message, Proposal, Ticket, next_term_start, shape::relay_width};
+use crate::{Batch, Message, Proposal, Ticket, next_term_start, shape::relay_width};
 use lattice_protocol::ValidatorId;
 use tokio::time::Instant;
 
@@ -36,6 +36,13 @@ impl Overlay {
         self.proposals.insert(view, Held { proposal, is_refused: false, relayed, since: now });
     }
 
+    /// A proposal that its own notarization has overtaken is still the quickest way to the batch.
+    pub(super) fn hold_if_notarized(&mut self, batch: Batch) {
+        if self.notarization().is_some_and(|quorum| batch.is(&quorum.ballot.header)) {
+            self.actions.push(Action::Hold(batch));
+        }
+    }
+
     /// Returns the copy that was checked, if the ticket is the best of its term.
     pub(super) fn check_proposer(&mut self, from: ValidatorId, ticket: Ticket) -> Option<Ticket> {
         match self.lottery.offer(ticket, &self.committee) {
@@ -58,8 +65,10 @@ impl Overlay {
     ) {
         let (view, leader) = (proposal.ballot().view, proposal.leader());
         self.heard_from(from, view, now);
-        if leader == self.me || view < self.progress().view {
+        if leader == self.me {
             return;
+        } else if view < self.progress().view {
+            return self.hold_if_notarized(proposal.batch);
         }
         let seats = self.committee.seats();
         if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| !seats.contains(peer))

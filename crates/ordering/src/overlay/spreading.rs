@@ -2,7 +2,8 @@
 
 use super::{Overlay, collecting::MOST_COPIES};
 use crate::{
-    Cut, Message, ORDINARY_LINE, Parcel, Piece, Proposal, Route, Shape, shape::LONGEST_ON_THE_LINES,
+    Cut, Message, ORDINARY_LINE, Parcel, Piece, Proposal, Route, Shape,
+    shape::{LONGEST_ON_THE_LINES, LOSSY_FROM},
 };
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
@@ -36,6 +37,10 @@ impl Overlay {
         Shape::of(bytes, self.committee.seats().count(), self.line, self.loss)
     }
 
+    pub(super) fn is_lossy(&self) -> bool {
+        self.loss >= LOSSY_FROM
+    }
+
     /// The longest body that would reach all in time, over lines like this node's.
     pub fn room_on_the_lines(&self) -> usize {
         Shape::longest_in_time(self.committee.seats().count(), self.line)
@@ -61,8 +66,7 @@ impl Overlay {
             return shape.time_on(self.line) + self.timeouts.delays.round_trip / 2;
         }
         // On a thin line a second copy would only delay the first.
-        let is_worth_a_copy = (self.timeouts.delays.are_slow()
-            || self.end_of_failed_term().is_some())
+        let is_worth_a_copy = (self.timeouts.delays.are_slow() || self.may_have_missed_a_lock())
             && bytes <= COPIED_BODY_BYTES
             && self.line >= ORDINARY_LINE;
         for _ in 0..=usize::from(is_worth_a_copy) {

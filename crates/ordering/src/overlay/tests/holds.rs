@@ -170,7 +170,7 @@ impl Stage {
         let parent = node.notarization().unwrap().ballot.header;
         let knows_better = self.is_witness(id) && self.story.evidence == Evidence::Finalization;
         if !(knows_better && self.is_rival(parent)) {
-            let view = node.view_to_propose(false, now);
+            let view = node.view_to_propose(now);
             if let Some(view) = view.filter(|_| now >= node.view_began() + HEIGHTS_APART) {
                 let header = Header { view, parent, body: Digest::of(&[&[]]), ..<_>::default() };
                 self.parents.insert(header.digest(), parent);

@@ -131,7 +131,14 @@ fn among_many_it_ends_its_hold_with_the_others_and_leaves_its_marks_a_few_at_a_t
     }
     assert!(!network.overlay.is_holding());
     network.overlay.saved_voted += 9;
-    for _ in 0..400 {
+    for step in 0..400 {
+        if step == 200 {
+            assert!(
+                (899..940).contains(&marked.len()),
+                "without loss, second copies take their time"
+            );
+            network.overlay.set_line(None, 0.1);
+        }
         let marks = network.step().into_iter().filter(|(_, it)| matches!(it, Message::Mark(_)));
         let before = marked.len();
         marked.extend(marks.map(|(peer, _)| peer));

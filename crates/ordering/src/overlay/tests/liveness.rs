@@ -31,9 +31,8 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
     // A liar has shown the locked peer the notarization, and shows us only the end of the term.
     let ended = Message::Quorum(certify(&network.committee, 3, Ballot::nullify(1)));
     let (mut on_their_way, mut may_lock_again) = (sent(network.receive(1, ended.clone())), true);
-    assert_eq!(network.overlay.view_to_propose(true, network.now), Some(5));
     for _ in 0..10 {
-        if network.overlay.view_to_propose(false, network.now).is_some() {
+        if network.overlay.view_to_propose(network.now).is_some() {
             break;
         }
         for (_, message) in on_their_way.into_iter().filter(|(to, _)| *to == locked) {
@@ -56,8 +55,24 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
         }
         on_their_way = network.step();
     }
-    assert_eq!(network.overlay.view_to_propose(false, network.now), Some(5));
+    assert_eq!(network.overlay.view_to_propose(network.now), Some(5));
     assert_eq!(network.overlay.notarization(), Some(&hidden));
+}
+
+#[test]
+fn a_leader_after_a_due_resignation_asks_no_one_and_waits_for_nothing() {
+    for was_due in [true, false] {
+        let mut network = Network::joined(<_>::default());
+        network.overlay.set_fit_to_lead(true);
+        (0..20).for_each(|_| _ = network.step());
+        network.certify(*network.proposal(network.tickets(1)[0], 1, None, 1).ballot());
+        if was_due {
+            network.overlay.note_term_spent();
+        }
+        let ended = Message::Quorum(certify(&network.committee, 3, Ballot::nullify(1)));
+        assert_eq!(sent(network.receive(1, ended)).is_empty(), was_due);
+        assert_eq!(network.overlay.view_to_propose(network.now), was_due.then_some(5));
+    }
 }
 
 #[test]
@@ -113,7 +128,7 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
         Certificate::aggregate(&Vec::from_iter((33..VALIDATORS).map(sign))).unwrap();
     network.receive(1, Message::Quorum(opening));
     network.overlay.set_fit_to_lead(true);
-    while network.overlay.view_to_propose(false, network.now).is_none() {
+    while network.overlay.view_to_propose(network.now).is_none() {
         for (peer, message) in network.step() {
             if let Message::Ask { nonce, progress } = message {
                 network.receive(
