@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// An order uses the first lists of the terms that lie so many before its own. To know a seed when
-/// they name a list, liars must lead 20 terms in a row. Slow heights make short terms.
+/// they name a list, liars must lead 21 terms in a row. Slow heights and W12 make short terms.
 const LIST_TERMS: [usize; 2] = [20, 21];
 /// Or those of so many heights before it, if they are newer: no term has over four.
-pub const LIST_AGES: [usize; 2] = [80, 84];
+const LIST_AGES: [usize; 2] = [80, 84];
 /// A lying leader sees a height's orders before it fills them, so each is a free try.
 pub const ORDERS_PER_HEIGHT: usize = 16;
 

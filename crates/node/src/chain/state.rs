@@ -117,10 +117,12 @@ impl State {
         term_of(self.header.view) == term_of(view)
     }
 
-    /// Whether this height's leader has had its time, and should not go on to `view`.
+    /// Whether this height's leader has had its time, and should not go on to `view`. Skip lists
+    /// age in terms, so while one is awaited a term has a single height.
     pub fn ends_term_before(&self, view: u64, longest_term: Duration) -> bool {
         let longest_us = longest_term.as_micros() as u64;
-        self.shares_term(view) && self.header.time_us - self.term_began_us >= longest_us
+        let is_spent = self.header.time_us - self.term_began_us >= longest_us;
+        self.shares_term(view) && (is_spent || self.planner.awaits_skip_list(&self.ledger))
     }
 
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.

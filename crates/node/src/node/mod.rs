@@ -255,8 +255,13 @@ impl Node {
             let now = Instant::now();
             self.overlay.allow_deferring(!self.awaits_finality(), now);
             if now >= next_tick {
+                // Else the tick would prod for votes, or give up on a leader, with their messages unread.
+                self.may_advance = false;
+                self.follow_through()?;
+            }
+            if now >= next_tick && self.outdated().is_none() && self.dormancy().is_none() {
                 next_tick = now + TICK;
-                self.tick(now);
+                self.tick(Instant::now());
                 self.tend_archive(now)?;
                 self.sync_if_stuck()?;
                 self.may_advance = true;

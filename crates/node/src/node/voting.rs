@@ -98,9 +98,10 @@ impl Node {
     }
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
-        let is_term_spent =
-            parent.ends_term_before(self.overlay.progress().view - 1, self.overlay.longest_term());
-        let Some(view) = self.overlay.view_to_propose(is_term_spent, now) else { return };
+        if parent.ends_term_before(self.overlay.progress().notarized, self.overlay.longest_term()) {
+            self.overlay.note_term_spent();
+        }
+        let Some(view) = self.overlay.view_to_propose(now) else { return };
         let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
