@@ -39,7 +39,7 @@ pub use retry::Retry;
 pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
-use crate::timers::{ERA_SHOWN_FOR, REFUSALS_APART, SHUNNED_FOR};
+use crate::timers::{CHECK_EVERY, ERA_SHOWN_FOR, REFUSALS_APART, SHUNNED_FOR};
 use admission::{Admission, Age};
 use allowance::ECHO_ALLOWANCE;
 use bytes::Bytes;
@@ -245,8 +245,8 @@ impl Link {
         self.send_on(Routes::choose, priority, to, message, socket);
     }
 
-    /// The same for what every node sends to every other. In a large network few of these check
-    /// their paths, since the echoes would outnumber all that the log needs.
+    /// The same for what goes to everyone. In a large network few of these check their paths,
+    /// since the echoes would outnumber all that the log needs.
     pub fn send_chatter(
         &mut self,
         priority: Priority,
@@ -411,9 +411,11 @@ impl Link {
         {
             let follows_a_gap = !peer.admission.has_seen(serial.saturating_sub(1));
             self.loss.note_fragment(follows_a_gap);
-            // A gap before a message may be of any age, such as that of an outage.
-            if follows_a_gap && place.index > 0 {
+            // A gap after a long silence may be of any age, such as that of an outage.
+            if follows_a_gap && peer.opened.is_some_and(|at| now - at < CHECK_EVERY) {
                 self.loss.note_loser(sender, now);
+            }
+            if follows_a_gap && place.index > 0 {
                 self.uplink.note_loss(sender, 0.0);
             }
         }
@@ -542,6 +544,7 @@ impl Link {
             return self.transmit(peer, &route, Purpose::Repair(id), [probe], socket);
         }
         self.uplink.note_loss(peer, (count * sending.size) as f64 / message.len() as f64);
+        self.loss.note_loser(peer, self.now);
         self.note_vain_repairs(peer, sending.vain_repairs(count));
         let indexes =
             Vec::from_iter(missing.iter()).repeat(if count <= REPAIRED_TWICE { 2 } else { 1 });

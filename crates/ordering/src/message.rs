@@ -212,4 +212,9 @@ pub enum Message {
     Mark(Mark),
     /// Of a proposal that is too long to send whole.
     Piece(Box<Piece>),
+    /// A finalization from its collector, and those to whom the recipient must pass it on.
+    Relay {
+        quorum: Quorum,
+        relay_to: Vec<ValidatorId>,
+    },
 }

@@ -14,6 +14,8 @@ const SAVED_SECONDS: f64 = 25.0;
 /// In datagrams, with retries, echoes and relays.
 pub const CALL: f64 = 1.0;
 pub const DIRECT_CHECK: f64 = 3.0;
+/// Counted fourfold, since such checks go on in a calm.
+pub const IDLE_CHECK: f64 = 4.0 * DIRECT_CHECK;
 pub const DETOUR_CHECK: f64 = 8.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -18,7 +18,7 @@ pub use roll_call::Attendance;
 
 use super::frame::{Control, MAX_RELAYS, Path};
 use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
-use budget::{Budget, DETOUR_CHECK, DIRECT_CHECK, Need};
+use budget::{Budget, DETOUR_CHECK, IDLE_CHECK, Need};
 use check::{Check, is_within};
 use hedge::Sample;
 use lattice_protocol::{Seats, ValidatorId};
@@ -243,7 +243,7 @@ impl Routes {
     }
 
     pub fn may_check_idly(&mut self, now: Instant) -> bool {
-        self.idle_budget.spend(DIRECT_CHECK, Need::Own, now)
+        self.idle_budget.spend(IDLE_CHECK, Need::Own, now)
     }
 
     /// The routes for the echo of a datagram that came through `relays`. An echo is small, and it

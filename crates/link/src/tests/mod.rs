@@ -364,5 +364,5 @@ fn chatter_checks_every_path_of_a_small_network_and_few_of_a_large_one() {
         (1..).zip(&sent).filter(is_stamped).count()
     };
     assert_eq!(checked(100), 99);
-    assert!((30..100).contains(&checked(900)));
+    assert!((10..30).contains(&checked(900)));
 }

@@ -61,6 +61,16 @@ fn requests_that_a_long_queue_makes_early_draw_one_fragment_in_all() {
 }
 
 #[test]
+fn no_repair_is_asked_for_a_message_that_is_given_up() {
+    let ([mut us, mut peer, _], now) = (links(), Instant::now());
+    for at in [now, now + SECOND] {
+        receive(&mut us, &send(&mut peer, vec![0; 5000])[1..], at);
+    }
+    us.give_up_repairs(now + SECOND);
+    assert_eq!(requests(&mut us, now + 2 * SECOND).len(), 1);
+}
+
+#[test]
 fn a_third_that_skips_datagrams_cannot_make_the_network_look_lossy() {
     let loss_seen = |skipping| {
         let mut mesh = Mesh::new(31, 0);

@@ -15,7 +15,7 @@ use std::{
     io,
     pin::{Pin, pin},
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 use tokio::{
@@ -94,7 +94,8 @@ impl Network {
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
             if !to.is_empty() {
-                let send = if is_chatter(&message) { Link::send_chatter } else { Link::send_with };
+                let send =
+                    if is_chatter(&message, &to) { Link::send_chatter } else { Link::send_with };
                 send(&mut self.link, priority, &to, message.encode(), self.socket.as_mut());
             }
             if is_for_me {
@@ -209,6 +210,14 @@ impl Network {
         Poll::Ready(Ok(()))
     }
 
+    /// The same without waiting.
+    pub fn read_what_has_come(&mut self) -> io::Result<()> {
+        match self.poll_read(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(read) => read,
+            Poll::Pending => Ok(()),
+        }
+    }
+
     fn poll_read_once(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut datagrams = Vec::new();
         let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
@@ -252,10 +261,15 @@ impl Network {
     }
 }
 
-/// After a start, these pass between all pairs of nodes.
-fn is_chatter(message: &Message) -> bool {
-    use lattice_ordering::Message::{Answer, Ask, Mark};
-    matches!(message, Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)))
+/// What passes between all pairs after a start, and a leader's broadcasts. Its prods check the paths
+/// that it needs.
+fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
+    use lattice_ordering::Message::{Answer, Ask, Mark, Quorum, Ticket, Vote};
+    match message {
+        Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
+        Message::Ordering(Quorum(_) | Ticket(_) | Vote(_)) => to.len() > 1,
+        _ => false,
+    }
 }
 
 /// Handovers and a leaver's history fill their letters. Calls, offers and requests are short.

@@ -27,6 +27,12 @@ pub struct Collection {
     prodding: Option<Prodding>,
 }
 
+impl Collection {
+    pub fn is_flowing(&self) -> bool {
+        self.new_votes >= FLOWING_VOTES
+    }
+}
+
 struct Prodding {
     next: Instant,
     until: Instant,
@@ -55,8 +61,10 @@ impl Overlay {
     pub(super) fn prod_the_silent(&mut self, now: Instant) {
         let (next, mut prods) = (now + self.repair_pause(), Vec::new());
         let (seats, is_lossy) = (self.committee.seats(), self.is_lossy());
-        for (&(view, kind), Collection { tally, new_votes, prodding }) in &mut self.collections {
-            let is_flowing = std::mem::take(new_votes) >= FLOWING_VOTES;
+        for (&(view, kind), collection) in &mut self.collections {
+            let is_flowing = collection.is_flowing();
+            let Collection { tally, new_votes, prodding } = collection;
+            *new_votes = 0;
             prodding.take_if(|prodding| now >= prodding.until);
             if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
                 if is_flowing && !is_lossy && prodding.ticks_of_flow < MOST_TICKS_OF_FLOW {
@@ -98,7 +106,7 @@ impl Overlay {
         count.forgers.into_iter().for_each(|peer| self.blame(peer, "forged a vote"));
         let Some(quorum) = count.quorum else { return };
         self.collections.remove(&(view, kind));
-        self.send(self.others().collect(), Message::Quorum(quorum.clone()));
+        self.announce(&quorum);
         if kind == VoteKind::Notarize {
             // Most of the others hold too, and would be prodded in vain.
             if !self.is_holding() {

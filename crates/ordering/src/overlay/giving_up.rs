@@ -8,6 +8,8 @@ use lattice_protocol::{ValidatorId, VoteKind};
 use rand::RngExt;
 use tokio::time::Instant;
 
+const TELLERS: u32 = 32;
+
 pub struct GivenUp {
     /// The view in which we last did. The term may recover, and move on from it.
     view: u64,
@@ -64,8 +66,7 @@ impl Overlay {
             given_up.retry_at = now + NULLIFY_RETRY.bound((now - given_up.since) / 8);
             let is_resignation = given_up.is_resignation;
             // The next leader may be down too, and any fixed list of stand-ins could be.
-            let all = self.committee.seats().count() as u32;
-            let volunteers = self.rng.random_ratio(self.timeouts.volunteers().min(all), all);
+            let volunteers = self.is_one_of(self.timeouts.volunteers());
             self.press_for_next_term(volunteers, now);
             // Whoever missed our resignation would wait out its timeout.
             if is_resignation {
@@ -85,10 +86,20 @@ impl Overlay {
         let sign = || ballot.sign(self.committee.history_at(ballot.view), &self.secret);
         self.own_votes.entry((ballot.view, ballot.kind)).or_insert_with(sign);
         // The next leader must build on the highest lock, or its holders will not vote.
-        if let (Some(next), Some(quorum)) = (self.leader(ballot.opens()), self.notarization()) {
+        // After a due resignation all have that one, so a few are enough to tell it.
+        let tells = self.spent_in != Some(view - 1) || self.is_one_of(TELLERS);
+        if let (Some(next), Some(quorum)) = (self.leader(ballot.opens()), self.notarization())
+            && tells
+        {
             self.send(vec![next], Message::Quorum(quorum.clone()));
         }
         self.press_for_next_term(false, now);
+    }
+
+    /// True for about so many of all validators.
+    fn is_one_of(&mut self, count: u32) -> bool {
+        let all = self.committee.seats().count() as u32;
+        self.rng.random_ratio(count.min(all), all)
     }
 
     fn press_for_next_term(&mut self, volunteers: bool, now: Instant) {

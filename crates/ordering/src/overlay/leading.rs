@@ -1,6 +1,6 @@
 //! Standing for leader, and proposing.
 
-use super::{Overlay, lottery::Standing};
+use super::{Overlay, collecting::Collection, lottery::Standing};
 use crate::{
     Ballot, Batch, Message, Progress, Proposal, Quorum, TERM_VIEWS, Ticket, next_term_start,
     term::starts_term,
@@ -140,8 +140,11 @@ impl Overlay {
         let view = self.progress().view;
         let is_waiting = self.own_proposal(view).is_some()
             || self.poll.as_ref().is_some_and(|poll| poll.view == view);
-        let due =
-            self.life_shown.max(self.timeouts.view_began()) + self.timeouts.life_shown_every();
+        // While votes flow in, the certificate is likely to come in time, and would only be held up.
+        let votes = self.collections.get(&(view, VoteKind::Notarize));
+        let may_wait = votes.is_some_and(Collection::is_flowing) && !self.is_lossy();
+        let pause = self.timeouts.life_shown_every() * (1 + u32::from(may_wait));
+        let due = self.life_shown.max(self.timeouts.view_began()) + pause;
         if let Some((ticket, _)) = self.lottery.won(term_of(view))
             && is_waiting
             && (due..self.timeouts.deadline()).contains(&now)

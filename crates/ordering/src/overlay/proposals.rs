@@ -22,6 +22,11 @@ impl Overlay {
         relay_width(self.committee.seats().count())
     }
 
+    pub(super) fn is_a_share(&self, peers: &[ValidatorId]) -> bool {
+        let seats = self.committee.seats();
+        peers.len() <= self.relay_width() && peers.iter().all(|&peer| seats.contains(peer))
+    }
+
     /// The held proposal, unless a better ticket has been shown since it came.
     pub(super) fn leaders_proposal(&self, view: u64) -> Option<&Held> {
         self.proposals.get(&view).filter(|held| self.leader(view) == Some(held.proposal.leader()))
@@ -70,9 +75,7 @@ impl Overlay {
         } else if view < self.progress().view {
             return self.hold_if_notarized(proposal.batch);
         }
-        let seats = self.committee.seats();
-        if relay_to.len() > self.relay_width() || relay_to.iter().any(|&peer| !seats.contains(peer))
-        {
+        if !self.is_a_share(&relay_to) {
             return self.blame(from, "forged a proposal");
         }
         let is_held = self.proposals.get(&view).is_some_and(|held| held.proposal == proposal);

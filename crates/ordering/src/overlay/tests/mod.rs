@@ -1,3 +1,4 @@
+mod collecting;
 mod deferred;
 mod extremes;
 mod guards;
