@@ -257,6 +257,7 @@ impl Node {
             if now >= next_tick {
                 // Else the tick would prod for votes, or give up on a leader, with their messages unread.
                 self.may_advance = false;
+                self.network.read_what_has_come()?;
                 self.follow_through()?;
             }
             if now >= next_tick && self.outdated().is_none() && self.dormancy().is_none() {
