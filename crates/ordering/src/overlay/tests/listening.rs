@@ -110,7 +110,9 @@ fn a_run_that_takes_over_has_no_hold_if_the_record_is_its_own() {
     for (claim, holds) in [(Claim::Own, false), (Claim::Trusted, false), (Claim::Inherited, true)] {
         let mut network = Network::starting_among(4, after_a_power_cut(4).saved, claim);
         network.overlay.spare_hold();
-        (1..4).for_each(|peer| answer(&mut network, peer, Intact));
+        for standing in [Standing::Listening, Intact] {
+            (1..4).for_each(|peer| answer(&mut network, peer, standing));
+        }
         assert!(network.overlay.joined().is_some());
         assert_eq!(network.overlay.is_holding(), holds);
     }
