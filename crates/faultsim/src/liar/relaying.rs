@@ -66,7 +66,8 @@ mod tests {
     }
 
     fn busy_network_with_a_lying_third(tricks: &[Trick], faults: Vec<(Millis, Fault)>) -> Summary {
-        let scenario = "traffic = { work = '5ms', hot_shards = 3, hot_slot = '150ms' }".into();
+        // Fewer blocks would make batches that are too short to be cut.
+        let scenario = "traffic = { work = '5ms', hot_shards = 3, hot_slot = '60ms' }".into();
         let traffic = Traffic { scenario, liars: Vec::new(), lasts: 5000 };
         let mut plan = Plan { traffic, healed: (0..11).collect(), ..plan(16, 40_000, faults) };
         for host in &mut plan.hosts[11..] {
