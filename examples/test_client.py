@@ -74,6 +74,7 @@ class VectorTest(unittest.TestCase):
         genesis, resized = VECTORS["genesis"], VECTORS["resized"]
         era = client.first_era(genesis)
         client.verify(genesis, resized["verdict"], era)
+        client.verify(genesis, resized["dispute_across_a_vacating"])
         seats = [seat for seat, key in enumerate(era.voting_keys) if key]
         self.assertEqual(seats, resized["seats_by_era"][-1])
         for name, forged in resized["forgeries"].items():

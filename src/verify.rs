@@ -4,7 +4,7 @@ use crate::{
     output::{Output, describe},
 };
 use lattice_api::wire::{ProvedVerdict, VerdictSummary};
-use lattice_protocol::{Finality, StakeProof, Succession, ValidatorId, Work, WorkProof};
+use lattice_protocol::{Digest, Finality, StakeProof, Succession, ValidatorId, Work, WorkProof};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -49,8 +49,9 @@ struct CheckedSnapshot {
     error: Option<String>,
     signers: usize,
     height: u64,
-    /// Their figures are those of their last operators.
-    vacant: Vec<ValidatorId>,
+    /// Their figures are those of their last operators. `None` if the proof's own header ends an
+    /// era, since the figures then follow changes that the proof does not carry.
+    vacant: Option<Vec<ValidatorId>>,
     #[serde(flatten)]
     figures: Figures,
 }
@@ -78,22 +79,36 @@ impl Checked {
 impl CheckedSnapshot {
     fn stakes(succession: &mut Succession, proof: StakeProof) -> Self {
         let error = succession.verify_stakes(&proof).err().map(|error| error.to_string());
-        Self::new(succession, error, &proof.finality, proof.height, Figures::Stakes(proof.stakes))
+        Self::new(
+            succession,
+            error,
+            &proof.finality,
+            (proof.height, proof.changes),
+            Figures::Stakes(proof.stakes),
+        )
     }
 
     fn work(succession: &mut Succession, proof: WorkProof) -> Self {
         let error = succession.verify_work(&proof).err().map(|error| error.to_string());
-        Self::new(succession, error, &proof.finality, proof.height, Figures::Work(proof.work))
+        Self::new(
+            succession,
+            error,
+            &proof.finality,
+            (proof.height, proof.changes),
+            Figures::Work(proof.work),
+        )
     }
 
     fn new(
         succession: &Succession,
         error: Option<String>,
         finality: &Finality,
-        height: u64,
+        (height, changes): (u64, Digest),
         figures: Figures,
     ) -> Self {
-        let vacant = succession.seats_at(finality.header.time_us).vacant().collect();
+        let ends_era = finality.header.height == height && changes != Digest::default();
+        let vacant =
+            (!ends_era).then(|| succession.seats_at(finality.header.time_us).vacant().collect());
         let signers = finality.certificate.signers.count();
         Self { valid: error.is_none(), error, signers, height, vacant, figures }
     }
@@ -139,11 +154,10 @@ impl fmt::Display for CheckedSnapshot {
             return write!(f, ": NOT PROVED: {error}");
         }
         write!(f, " (final: {} signed)", self.signers)?;
-        (0..).zip(rows).try_for_each(|(validator, row)| {
-            match self.vacant.binary_search(&validator) {
-                Ok(_) => write!(f, "\nvacant seat {validator}: {row}"),
-                Err(_) => write!(f, "\nvalidator {validator}: {row}"),
-            }
-        })
+        let label = |seat| match &self.vacant {
+            Some(vacant) if vacant.binary_search(&seat).is_ok() => "vacant seat",
+            _ => "validator",
+        };
+        (0..).zip(rows).try_for_each(|(seat, row)| write!(f, "\n{} {seat}: {row}", label(seat)))
     }
 }

@@ -284,7 +284,7 @@ fn mistaken_motions_are_refused_with_their_cause() {
         ("propose $a --rule slash_factor=10 --rule depth=11s", "a false objection goes unslashed"),
         ("propose $a --rule depth=2500ms", "so already"),
         ("propose $a --rule dept=3s", "there is no such rule"),
-        ("propose $a --rule validators=5", "never changes"),
+        ("propose $a --rule validators=5", "--add-seat"),
         ("propose $a --withdraw", "has no open motion"),
         ("propose --key erin.key --rule depth=3s", "not the key of any validator"),
         ("node --key erin.key --join", "needs --listen"),

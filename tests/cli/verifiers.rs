@@ -49,6 +49,16 @@ fn no_edit_of_a_page_clears_a_slashed_validator() {
 }
 
 #[test]
+fn a_dispute_across_a_vacating_is_judged_by_those_who_stayed() {
+    let folder = folder();
+    folder.write("dispute", vectors()["resized"]["dispute_across_a_vacating"].to_string());
+    folder.run("verify dispute", 0);
+    let explained = folder.json("explain 2 dispute", 0);
+    assert_eq!((&explained["quorum"], &explained["reason"]), (&json!(3), &json!("too-low")));
+    folder.says("explain 9 dispute", 0, "was not slashed");
+}
+
+#[test]
 fn a_file_may_hold_nothing_that_its_proofs_do_not_cover() {
     let (folder, [before, slash, after]) = (folder(), three_verdicts());
     let with = |value: &Value, place: &str, key: &str, extra: Value| {

@@ -45,11 +45,29 @@ fn handovers() -> Vec<Handover> {
 
 /// Of a dispute of the first era.
 fn proof(era: usize, signers: &[ValidatorId]) -> (Verdict, Proof) {
+    proof_of(dispute(committee(4).id()), era, signers)
+}
+
+/// Logged among six, and judged by the four who stayed. Among six, three could slash no one.
+fn dispute_across_a_vacating() -> (Verdict, Proof) {
     let network = *committee(4).id();
-    let verdict = dispute(&network);
+    let mut verdict = dispute(&network);
+    for (evidence, by) in verdict.reports.iter_mut().zip(SETS[2]) {
+        let message = report(&network, *by, evidence.finding).message;
+        *evidence = Evidence::new(&key(2, *by).sign(&network, message), evidence.role);
+    }
+    (verdict.logged_us, verdict.disputed_us, verdict.closed_us) =
+        (5_000_000, Some(6_000_000), 7_000_000);
+    (verdict.slashed[0], verdict.penalties.as_mut().unwrap()[0].validator) = (2, 2);
+    proof_of(verdict, 3, least_quorum(3))
+}
+
+fn proof_of(verdict: Verdict, era: usize, signers: &[ValidatorId]) -> (Verdict, Proof) {
+    let network = *committee(4).id();
     let mut proof = prove(&network, &verdict, VoteKind::Finalize, &[0]);
     let (view, height) = (era as u64 * ERA_VIEWS + 12, era as u64 * 64 + 1);
-    let header = Header { version: 5, view, height, ..proof.finality.header };
+    let time_us = era as u64 * 3_000_000 + 1;
+    let header = Header { version: 5, view, height, time_us, ..proof.finality.header };
     let certificate = signed_by(&header, view, era, signers);
     proof.finality = Finality { header, parent_view: 11, certificate };
     proof.handovers = handovers()[..era].to_vec();
@@ -82,6 +100,7 @@ pub fn vectors() -> Value {
     json!({
         "seats_by_era": SETS,
         "verdict": served(proof(3, least_quorum(3))),
+        "dispute_across_a_vacating": served(dispute_across_a_vacating()),
         "forgeries": BTreeMap::from(forgeries().map(|(name, forged, _)| (name, served(forged)))),
     })
 }
