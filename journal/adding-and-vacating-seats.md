@@ -69,14 +69,26 @@ The fourth held a handover back while any open block needed the leavers for its 
 The fault simulation broke it in 2 of its first 30 seeds. In seed 40000013, 3 of 10 died 5 s before three seats were vacated, which left a dispute 6 reports of the 7 that it needed. In 40000005 an undisputed block was still open after 84 s.
 A quorum of every set was up all along. No check before a handover can prevent that, since the failure may come just after it.
 
-So a leaver without a report now drops out, and the block's `n` falls. A leaver with a report stays in, so it can be slashed, and the reports never outnumber `n`, which R2 needs.
+So a leaver without a report now drops out, and the block's `n` falls. A leaver with a report stays in, so the reports never outnumber `n`, which R2 needs.
 The set is then all who stay and `r` who have reported, and `q(n + r) ≤ q(n) + r`: any quorum of those who stay closes the block. P1 holds for the first set too, since a quorum of it and a quorum of the last set's reports must meet.
 This deleted the counting for each block. A verifier finds `n` from the handovers between `logged_us` and `closed_us`, so verdicts did not change their form.
 
 It is sound only if those who stay are a set that a quorum chose. Swap 3 of 10 at one handover, and 3 liars would be over a third of the 7 who judge the open blocks.
 So one motion cannot both add and vacate, and a vacating waits for the blocks from before the last growth. Giving a seat to a new operator still does both at once, because that operator takes over the seat's say.
 
-Two costs remain. The order keeps its leavers as silent places, so a block that is open across a large vacating may need its tie, which takes up to 12 s.
+A reviewer (a model that wrote none of the code) then showed that liars choose `r`. Among 900 with 299 liars, vacate 100 liars who have reported and 200 honest seats: the set is 700, its `f` is 233, and the 299 votes won a tie and accepted an invalid block.
+Among 10 with 3 objectors, vacating one of them and two honest seats left 5 approvals of the 6 that a good block then needed. Under a third lied in every era.
+
+| Mend | Verdict |
+|---|---|
+| Drop the leavers' reports | A block could be accepted although a counted objection went unslashed, against P3 |
+| Judge their reports, and leave them out of the quantiles | A second kind of report in the verdict rule, in every verifier and audit |
+| Their votes always go. The handover waits for the verdicts on their plain reports, and new ones are refused from the approval on | Chosen. Honest lanes sign only guarded reports, so it costs them nothing, and a liar cannot put off its removal |
+
+The `r` reports are now all inside the block's band, and so on the side of its class. A block with no band yet is judged by exactly those who stay.
+
+Three costs remain. Lying leavers' guarded reports on a bad block can be too shallow to refute its backers, who may then go unslashed, though the block is rejected.
+The order keeps its leavers as silent places, so a block that is open across a large vacating may need its tie, which takes up to 12 s.
 And a block from before a growth needs a quorum of its own set: if 2 of the first 4 fail just after growth to 6, the log goes on, and that block waits for them.
 
 ## Limits on the rules
@@ -89,4 +101,38 @@ Open motions are checked again whenever the coming size or rules change, or weak
 
 ## Those who leave
 
-The first design blanked a vacated seat. Then no proof would have shown a leaver's last stake, which is what its chain must refund. A vacant seat now keeps the stake and the counts, and slashes for open reports still reach them.
+The first design blanked a vacated seat. Then no proof would have shown a leaver's last stake, which is what its chain must refund. A vacant seat now keeps the stake and the counts.
+
+## Measurements
+
+All are from a dev build on a busy host.
+
+**The ledger,** with one motion or 128 approvals or arrivals in each height, and 200 blocks open while it shrinks:
+
+| Change | Heights | Longest ordinary height | Longest handover | The committee follows, in all |
+|---|---|---|---|---|
+| 4 to 6 | 64 | 0.02 ms | 0.03 ms | 0.07 ms |
+| 600 to 900 | 192 | 1 to 4 ms | 0.4 ms | 11 ms |
+| 900 to 600 | 192 | 0.6 ms | 4 ms | 1 ms |
+| 1,334 to 2,000 | 448 | 1 to 5 ms | 2 ms | 30 ms |
+| 1,984 to 1,334, beside 440 motions that stay open | 896 | 407 ms, then 8 ms | 42 ms, then 4 ms | 3 ms |
+
+The 407 ms were the worst gap. Every open motion is checked again when a resizing passes, and each of its changes built the set anew. The check now lays the changes over the set.
+The 42 ms came from filtering each open motion's approvals once for each change, which is now done once.
+
+**Verifiers,** on a dispute in which all have reported, from the genesis file alone. `lattice verify` also checks every key of that file and every report.
+
+| Network | The proof's size | `lattice verify` | `client.py` |
+|---|---|---|---|
+| 4 grown to 6 | 5 kB | 0.02 s | 0.15 s |
+| 900 from the start | 244 kB | 1.2 s | 0.17 s |
+| 600 grown to 900 | 432 kB | 0.7 s | 0.23 s |
+| 1,334 grown to 2,000 | 960 kB | 1.8 s | 0.33 s |
+
+On six real nodes with seat numbers up to 1,999, `/v1/validators` took 13 ms, every other page and route that was tried under 6 ms, and `propose` 0.5 s. Each `approve` waits for a height, so it now takes several ids.
+
+**The real 0.4.0** verified proofs, with `lattice verify` and `client.py`, after a change of rules and stakes. After a seat was added, and on another network after two were vacated, both refused every new proof and named the unknown kind. A saved proof still verified.
+
+**Work on added seats.** Seven real nodes took in an idle validator, one that read 15% of the true time, and an honest one that was made five times slower. After 220 s the proof showed the first as `idle`, the second as `often-refuted`, and no flag on the third, which had 2 readings and 9 late ones.
+
+**The property test** passed 2,000 seeds, of which CI runs 60. Six faults were planted in the ledger. The tests missed one, a dispute that was not told of its smaller quorum, and gained an assertion for it.

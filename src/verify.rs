@@ -156,8 +156,12 @@ impl fmt::Display for CheckedSnapshot {
         write!(f, " (final: {} signed)", self.signers)?;
         let label = |seat| match &self.vacant {
             Some(vacant) if vacant.binary_search(&seat).is_ok() => "vacant seat",
-            _ => "validator",
+            Some(_) => "validator",
+            None => "seat",
         };
+        if self.vacant.is_none() {
+            write!(f, "; an era ends there, so only a later proof shows whose these are")?;
+        }
         (0..).zip(rows).try_for_each(|(seat, row)| write!(f, "\n{} {seat}: {row}", label(seat)))
     }
 }

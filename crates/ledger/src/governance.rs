@@ -321,17 +321,20 @@ impl Governance {
         if let Some(passed) = self.scheduled.iter().find(rekeys) {
             return Err(Denial::KeysAreChanging(passed.height));
         }
-        let vacates_it = |open: &&OpenMotion| {
-            open.is_approved() && seats_vacated(&open.motion).any(|id| id == validator)
-        };
-        if let Some(open) = self.open.values().find(vacates_it) {
-            return Err(Denial::Leaving(open.id));
+        if let Some(id) = self.motion_vacating(validator) {
+            return Err(Denial::Leaving(id));
         }
         let spare_us = (OWN_MOTIONS_AT_ONCE - 1) * OWN_MOTION_EVERY_US;
         match self.authorship(validator).rested_us.saturating_sub(now_us + spare_us) {
             0 => Ok(()),
             wait_us => Err(Denial::TooOften { hours: wait_us.div_ceil(3600 * SECOND_US) }),
         }
+    }
+
+    /// The id of an approved motion that vacates the seat.
+    pub fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
+        let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
+        approved.find(|it| seats_vacated(&it.motion).any(|id| id == validator)).map(|it| it.id)
     }
 
     /// `None` if it has passed.

@@ -19,6 +19,8 @@ pub enum Obstacle {
     Absent(Vec<ValidatorId>),
     #[error("seats are being added, or a block from before that is still open")]
     Growth,
+    #[error("validator {0} has a plain report on a block that is still open")]
+    Staked(ValidatorId),
 }
 
 /// Every validator is asked for a sign of life, since skip lists take too long to show the dead.
@@ -100,6 +102,11 @@ impl Ledger {
             return Some(Obstacle::Novices(novices));
         }
         let staying = self.seats.after(changes());
+        // It would stay in the block's set, where it could bring the liars to over a third.
+        let mut stakers = self.blocks.iter().flat_map(OpenBlock::plain_reporters);
+        if let Some(leaver) = stakers.find(|&id| !staying.contains(id)) {
+            return Some(Obstacle::Staked(leaver));
+        }
         let missed = self.governance.roll_call.missed.iter();
         let missed = Vec::from_iter(missed.filter(|&id| staying.contains(id)));
         (missed.len() > staying.faulty()).then_some(Obstacle::Absent(missed))

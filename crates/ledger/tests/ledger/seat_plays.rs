@@ -208,7 +208,9 @@ impl Play<'_> {
         self.note("slashed by a larger set", !slashed.is_empty() && then > now);
         self.note("slashed by a smaller set", !slashed.is_empty() && then < now);
         self.note("accepted by another set", *decision == Decision::Accept && then != now);
-        self.note("a leaver slashed", slashed.iter().any(|id| !self.seated.contains_key(id)));
+        let has_left = |id: &ValidatorId| !self.seated.contains_key(id);
+        assert!(reports.iter().all(|it| it.reading().is_guarded() || !has_left(&it.validator)));
+        self.note("a leaver's report counted", counted.keys().any(has_left));
     }
 
     fn hand_over(&mut self, ledger: &Ledger, changes: &[Change]) {
@@ -288,5 +290,5 @@ fn the_promises_and_the_limits_hold_at_every_size_on_any_way() {
     }
     println!("{tally:#?}");
     // Each size from 4 to 24, each obstacle, and each kind of verdict.
-    assert!(tally.len() == 29 && tally.values().all(|&count| count >= 5), "a case is missed");
+    assert!(tally.len() == 30 && tally.values().all(|&count| count >= 5), "a case is missed");
 }

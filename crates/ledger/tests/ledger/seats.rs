@@ -189,7 +189,7 @@ fn a_quorum_of_those_who_stay_closes_a_dispute_and_a_leaver_counts_only_with_its
     let mut net = Net::new(10, 1, 2);
     let (block, _, objector) = net.disputed(Class::Short);
     let missing = net.unreported(block);
-    net.report_all(&missing[..1], block, valid(400));
+    net.report_all(&missing[..1], block, valid(400).guarded());
     net.agree(objector, &each(missing[..3].to_vec(), vacate));
     assert_eq!((net.end_era(), net.ledger.rules_of(net.open(block)).validators), (7, 8));
     // With the backer, these are five of the seven.
@@ -223,31 +223,52 @@ fn no_seat_is_vacated_under_a_block_in_which_newcomers_have_no_say() {
 }
 
 #[test]
-fn a_leaver_answers_for_its_report_and_the_seats_next_operator_has_no_say_in_that_block() {
-    for is_added_again in [false, true] {
-        let mut net = Net::new(10, 1, 2);
-        let (block, backers, objector) = net.disputed(Class::Bad);
-        let (liar, bystander) = (backers[0], net.unreported(block)[0]);
-        net.agree(objector, &each([liar, bystander], vacate));
-        assert_eq!(net.end_era(), 8);
-        let mut refusal = Refusal::UnknownValidator;
-        if is_added_again {
-            net.agree(objector, &each([liar, bystander, 10], add));
-            (_, refusal) = (net.end_era(), Refusal::NoSay);
-        }
-        for entry in
-            [report(bystander, block, overrun()), read(10, block, overrun()), unable(10, block)]
-        {
-            assert_eq!(net.log_one(entry), Standing::Refused(refusal));
-        }
-        let closed = net.report_all(&net.unreported(block), block, overrun()).verdicts.pop();
-        let verdict = closed.unwrap_or_else(|| net.verdict_within(2));
-        let penalty = Penalty { validator: liar, side: Side::TooLow, lost: INITIAL_STAKE };
-        assert_eq!(verdict.penalties, Some(vec![penalty]));
-        let record = (net.ledger.validator(liar).stake, net.ledger.work(liar).reports);
-        assert_eq!(record, if is_added_again { (INITIAL_STAKE, 0) } else { (0, 1) });
-        assert_eq!(net.benched(liar), None);
+fn a_liar_leaves_only_after_the_verdicts_on_its_plain_reports_and_can_make_no_more() {
+    let mut net = Net::new(10, 1, 2);
+    let (block, backers, objector) = net.disputed(Class::Short);
+    let missing = net.unreported(block);
+    net.report_all(&missing[..2], block, timeout());
+    // Three of the eight who would then judge it have objected.
+    net.agree(backers[0], &each([objector, missing[2], missing[3]], vacate));
+    assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Staked(objector))));
+    let next = net.submit();
+    assert_eq!(net.log_one(report(objector, next, valid(400))), Refusal::Leaving.into());
+    let verdict = net.report_all(&missing[2..], block, valid(400).guarded()).verdicts.remove(0);
+    assert_eq!((verdict.decision, verdict.slashed.len(), net.end_era()), (Decision::Accept, 3, 7));
+    assert_eq!(net.ledger.validator(objector).stake, INITIAL_STAKE / 10 * 9);
+    assert_eq!((net.ledger.work(objector).reports, net.benched(objector)), (1, None));
+}
+
+#[test]
+fn the_votes_of_liars_who_leave_do_not_add_to_those_of_liars_who_stay() {
+    let mut net = Net::new(16, 1, 2);
+    let (block, _, objector) = net.disputed(Class::Short);
+    let (liars, honest) = (net.silent(block)[..5].to_vec(), net.order(block)[2..5].to_vec());
+    net.log(&Vec::from_iter(liars.iter().map(|&by| unable(by, block))));
+    net.report_all(&liars[..2], block, valid(400).guarded());
+    net.agree(objector, &each([&liars[..2], &honest].concat(), vacate));
+    assert_eq!((net.end_era(), net.ledger.rules_of(net.open(block)).faulty()), (11, 4));
+    assert_eq!(net.log(&[]).verdicts, []);
+}
+
+#[test]
+fn neither_a_leaver_nor_its_seats_next_operator_has_a_say_in_an_open_block() {
+    let mut net = Net::new(10, 1, 2);
+    let (block, _, objector) = net.disputed(Class::Bad);
+    let [witness, bystander, ..] = net.unreported(block)[..] else { unreachable!() };
+    net.report_all(&[witness], block, overrun().guarded());
+    let entries =
+        [report(bystander, block, overrun()), read(10, block, overrun()), unable(10, block)];
+    for (changes, refusal) in [
+        (each([witness, bystander], vacate), Refusal::UnknownValidator),
+        (each([witness, bystander, 10], add), Refusal::NoSay),
+    ] {
+        net.agree(objector, &changes);
+        net.end_era();
+        assert_eq!(net.log(&entries).standings, [Standing::Refused(refusal); 3]);
     }
+    let verdict = net.report_all(&net.unreported(block), block, overrun()).verdicts.remove(0);
+    assert_eq!((verdict.reports.len(), net.ledger.work(witness).reports), (9, 0));
 }
 
 #[test]
