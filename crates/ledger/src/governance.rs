@@ -35,6 +35,8 @@ pub enum Denial {
     Serial(u32),
     #[error("there is no such open motion: it was never logged, or is withdrawn, expired or done")]
     UnknownMotion,
+    #[error("the expiry that it names has passed: log time is {0} µs")]
+    Expired(u64),
     #[error("the motion lacks approvals, or does not give seat {0} to this key")]
     Unexpected(ValidatorId),
     #[error("a new key of validator {0} is in a motion that has passed; make new keys")]
@@ -280,6 +282,9 @@ impl Governance {
             let is_logged = motion.id() == author.last_motion;
             return if is_logged { Ok(false) } else { Err(Denial::Serial(author.next_serial)) };
         }
+        if motion.expiry().is_some_and(|time_us| time_us <= now_us) {
+            return Err(Denial::Expired(now_us));
+        }
         if motion.is_own() {
             self.check_own(motion.validator, now_us)?;
         }
@@ -442,8 +447,10 @@ impl Governance {
         }
         self.open.remove(&motion.validator);
         if !motion.changes.is_empty() {
-            let (approvals, expires_us) =
-                (Signers::from_iter([motion.validator]), now_us + OPEN_FOR_US);
+            let (approvals, expires_us) = (
+                Signers::from_iter([motion.validator]),
+                motion.expiry().unwrap_or(u64::MAX).min(now_us + OPEN_FOR_US),
+            );
             let open = OpenMotion {
                 id,
                 motion,

@@ -265,6 +265,7 @@ impl Change {
                 Err(ChangeError::ProducerKey(*shard))
             }
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
+            _ if self.expiry().is_some() => Ok(()),
             _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {
                 let stake = self.stake().ok_or(ChangeError::Extension)?;

@@ -8,6 +8,7 @@ mod change;
 mod checkpoint;
 mod committee;
 mod entry;
+mod expiry;
 mod genesis;
 mod header;
 mod hex_bytes;
@@ -39,6 +40,7 @@ pub use entry::{
     Block, BlockReading, BlockRef, Entry, Finding, Hello, Pass, PassCause, Reading, Report, Signed,
     Statement,
 };
+pub use expiry::Expiry;
 pub use genesis::{Genesis, GenesisError, Member};
 pub use header::Header;
 pub use hex_bytes::{Digest, HexBytes, Signature};

@@ -245,6 +245,9 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             format!("shard {shard} opens, for the producer with the key {key}")
         }
         Change::RetireShard { shard } => format!("shard {shard} is retired, and its verdicts stay"),
+        Change::Extension(_) if let Some(time_us) = change.expiry() => {
+            format!("the motion must pass by second {} of log time", time_us / 1_000_000)
+        }
         Change::Extension(_) => match change.stake() {
             Some(StakeChange { validator, revision, amount }) => {
                 let (way, amount) =

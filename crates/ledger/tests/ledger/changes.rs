@@ -93,6 +93,19 @@ fn a_motion_passes_with_a_quorum_of_seats_and_takes_effect_at_its_height() {
 }
 
 #[test]
+fn a_newcomer_cannot_use_approvals_after_the_expiry_that_their_motion_names() {
+    let mut net = Net::new(7, 1, 2);
+    let changes = [seat(6, 0), Expiry { time_us: net.ledger.now_us() + 600 * SECOND }.into()];
+    let arrival = arrivals(&approved(&mut net, 0, &changes)).remove(0);
+    for (seconds, standing) in [(599, Ok(true)), (1, Err(Denial::UnknownMotion))] {
+        net.wait(seconds);
+        net.ledger.govern(2, &[]);
+        assert_eq!(net.ledger.wants_petition(&arrival), standing);
+    }
+    assert!(matches!(propose(&mut net, 0, &changes), Err(Denial::Expired(_))));
+}
+
+#[test]
 fn seats_change_hands_only_once_every_newcomer_has_answered_after_the_approvals() {
     let mut net = Net::new(7, 1, 2);
     let motion = propose(&mut net, 0, &[seat(5, 0), seat(6, 1)]).unwrap();
