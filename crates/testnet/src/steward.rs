@@ -143,7 +143,7 @@ impl Steward {
         self.seated.contains(validator).then(|| self.key(validator, 1))
     }
 
-    /// The next few, each with its author. None needs approvals while others still do.
+    /// The next few, each with its author. Only those of one resizing gather approvals side by side.
     pub fn motions(&self, now: Duration, outlook: &Outlook) -> Vec<(ValidatorId, Vec<Change>)> {
         let pending = outlook.motions.iter().flat_map(|entry| &entry.motion.changes);
         let staked = pending.clone().filter_map(Change::stake).map(|stake| stake.validator);
@@ -154,8 +154,8 @@ impl Steward {
 
         let mut motions = Vec::new();
         let joint = match self.joint_changes(now, outlook, &staked.chain(busy.clone()).collect()) {
-            _ if !authors.is_empty() => Vec::new(),
             changes if changes.is_empty() => self.next_resizing(now, outlook),
+            _ if !authors.is_empty() => Vec::new(),
             changes => vec![changes],
         };
         busy.extend(joint.iter().flatten().filter_map(Change::validator));

@@ -4,15 +4,13 @@ use super::{Outlook, Steward};
 use crate::scenario::Kind;
 use lattice_ledger::with_fitting_rules;
 use lattice_protocol::{Change, MAX_MOTION_CHANGES, ValidatorId};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 impl Steward {
-    /// The changes of each motion of the next step. Events are carried out one after another.
+    /// The changes of each motion that the present step still lacks. Events are carried out one after another.
     pub(super) fn next_resizing(&self, now: Duration, outlook: &Outlook) -> Vec<Vec<Change>> {
-        let mut pending = outlook.motions.iter().flat_map(|entry| &entry.motion.changes);
-        if pending.any(|change| change.occupancy().is_some()) {
-            return Vec::new();
-        }
+        let pending = outlook.motions.iter().flat_map(|entry| &entry.motion.changes);
+        let pending = BTreeSet::from_iter(pending.filter_map(Change::occupancy));
         let mut due = self.plan.scenario.resizings();
         due.retain(|event| event.at <= now);
         let undone = due.iter().flat_map(|event| {
@@ -27,6 +25,8 @@ impl Steward {
         // Newcomers may be a third of the new set, and leavers a third of the old.
         let most = if grows { self.seated.count() / 2 } else { self.seated.faulty() };
         let step = undone.take_while(|&(_, is_added)| is_added == grows).take(most);
+        // A height logs one large motion, so a node gives up on most of those that it gets at once.
+        let step = step.filter(|it| !pending.contains(it));
         let step = Vec::from_iter(step.map(|(validator, is_added)| match is_added {
             true => Change::AddSeat {
                 validator,
