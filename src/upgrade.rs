@@ -10,10 +10,11 @@ use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use lattice_api::{client::Client, hear_followers, wire::HandoverPage};
 use lattice_link::UdpSocket;
-use lattice_node::THIS_RELEASE;
-use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
+use lattice_node::{Node, THIS_RELEASE};
+use lattice_protocol::{Committee, Digest, Handover, Release, Secret, ValidatorId};
 use lattice_store::{
-    DataFile, Disk, FolderView, KeptHandovers, Known, MemoryDisk, MemorySigningDisk, NO_SEAT,
+    DataFile, Disk, FolderView, Journaled, KeptHandovers, Known, MemoryDisk, MemorySigningDisk,
+    NO_SEAT,
 };
 use previous::Previous;
 use readiness::{Step, names_this_release};
@@ -65,6 +66,8 @@ pub struct Upgrade<'a> {
     genesis: &'a Arc<Committee>,
     listen: SocketAddr,
     node: Client,
+    /// The last height that the previous release is known to have made.
+    reached: Cell<u64>,
 }
 
 impl Args {
@@ -85,13 +88,9 @@ impl Args {
     }
 }
 
-/// The committee that a folder's handovers lead to, and whether one of them is the switch.
-fn read(genesis: &Arc<Committee>, folder: Arc<dyn Disk>) -> (Arc<Committee>, bool) {
-    let mut has_switched = false;
-    let known = Known::read_each(genesis.clone(), folder, |it| {
-        has_switched |= names_this_release(&it.changes)
-    });
-    (known.committee, has_switched)
+/// `reached` is the last height that the previous release is known to have made.
+fn is_the_switch(handover: &Handover, reached: u64) -> bool {
+    names_this_release(&handover.changes) && !Release::has_lapsed(handover.header.height, reached)
 }
 
 fn seat_in(committee: &Committee, keys: &KeyFiles) -> anyhow::Result<(ValidatorId, Secret)> {
@@ -101,17 +100,35 @@ fn seat_in(committee: &Committee, keys: &KeyFiles) -> anyhow::Result<(ValidatorI
 
 impl<'a> Upgrade<'a> {
     pub fn new(config: &'a Config, genesis: &'a Arc<Committee>, listen: SocketAddr) -> Self {
-        Self { config, genesis, listen, node: Client::new(&format!("http://{}", config.api)) }
+        Self {
+            config,
+            genesis,
+            listen,
+            node: Client::new(&format!("http://{}", config.api)),
+            reached: 0.into(),
+        }
+    }
+
+    /// The committee that a folder's handovers lead to, and whether one of them is the switch.
+    fn read(&self, folder: Arc<dyn Disk>) -> (Arc<Committee>, bool) {
+        let mut has_switched = false;
+        let known = Known::read_each(self.genesis.clone(), folder, |it| {
+            has_switched |= is_the_switch(&it, self.reached.get())
+        });
+        (known.committee, has_switched)
     }
 
     /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
     /// Gives the last height that it showed, if it was running and ready then.
     pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
         roll_call::await_free_port(self.listen).await;
-        let (committee, is_in_folder) =
-            read(self.genesis, Arc::new(FolderView::open(&self.config.data)?));
-        let is_kept =
-            || KeptHandovers::view(record).is_some_and(|it| read(self.genesis, Arc::new(it)).1);
+        let folder = Arc::new(FolderView::open(&self.config.data)?);
+        let has_run_here = ratchet::has_advanced(&self.config.data);
+        if !has_run_here && let Some(journal) = Journaled::read(&*folder, self.genesis.id())? {
+            self.reached.set(Node::height_reached(&journal));
+        }
+        let (committee, is_in_folder) = self.read(folder);
+        let is_kept = || KeptHandovers::view(record).is_some_and(|it| self.read(Arc::new(it)).1);
         // Peers are asked before the child starts. If the files have gone back to a snapshot, it
         // could not read a witness that has switched. That matters only if it may complete a quorum.
         let has_switched = is_in_folder
@@ -139,8 +156,11 @@ impl<'a> Upgrade<'a> {
         let listener =
             TcpListener::bind(api).await.with_context(|| format!("cannot serve HTTP on {api}"))?;
         let me = seat_in(committee, &KeyFiles::beside(&self.config.key)).map_or(NO_SEAT, |it| it.0);
+        let reached = self.reached.get();
+        let followers =
+            hear_followers(listener, (me, committee.clone()), move |it| is_the_switch(it, reached));
         tokio::select! {
-            () = hear_followers(listener, (me, committee.clone()), |it| names_this_release(&it.changes)) => Ok(true),
+            () = followers => Ok(true),
             asked = self.ask_peers(self.listen) => asked,
         }
     }
@@ -159,6 +179,7 @@ impl<'a> Upgrade<'a> {
                 let Ok(glance) = self.node.read::<Glance>("/v1/status").await else { continue };
                 if std::mem::replace(&mut height, glance.height) != glance.height {
                     moved_at.set(Instant::now());
+                    self.reached.set(height.max(self.reached.get()));
                 }
                 let mut known = committee.borrow().clone();
                 let path = format!("/v1/handovers?from={}", known.era());
@@ -168,7 +189,7 @@ impl<'a> Upgrade<'a> {
                 {
                     Committee::follow_true(&mut known, &handovers)?;
                     committee.send_replace(known);
-                    if handovers.iter().any(|it| names_this_release(&it.changes)) {
+                    if handovers.iter().any(|it| is_the_switch(it, glance.height)) {
                         return Ok(Some(glance.height));
                     }
                 }
@@ -244,7 +265,7 @@ impl<'a> Upgrade<'a> {
                 sleep(LOOKS_APART).await;
                 let bytes = scratch.len(DataFile::Handovers)?;
                 let has_grown = std::mem::replace(&mut read_bytes, bytes) != bytes;
-                if has_grown && read(self.genesis, scratch.clone()).1 {
+                if has_grown && self.read(scratch.clone()).1 {
                     return Ok(true);
                 }
             }
@@ -253,7 +274,7 @@ impl<'a> Upgrade<'a> {
             proved = proof => proved,
             asked = timeout(ASKED_FOR, asking) => {
                 asked.ok().transpose()?;
-                Ok(read(self.genesis, scratch.clone()).1)
+                Ok(self.read(scratch.clone()).1)
             }
         }
     }

@@ -6,7 +6,7 @@ use lattice_api::{
     wire::{ErrorCode, Health},
 };
 use lattice_node::THIS_RELEASE;
-use lattice_protocol::{Approval, Digest, Motion, Petition, Release, Secret};
+use lattice_protocol::{Approval, Digest, Motion, Petition, Release, SNAPSHOT_HEIGHTS, Secret};
 use std::{
     net::UdpSocket,
     process::{Child, Command, Stdio},
@@ -116,6 +116,10 @@ async fn no_switch_passes_with_too_few_and_the_release_that_it_ends_says_so_at_o
     assert!(matches!(left.health().await.unwrap(), Health::Outdated { protocol: 77, .. }));
     assert_eq!(left.verdict(0, 2).await.unwrap_err().code(), Some(ErrorCode::CatchingUp));
     assert!(left.verdict(0, 1).await.unwrap().is_some());
+
+    // No next release takes over, so the switch lapses.
+    homes.until(1, async |api| Some(api.status().await.ok()?.outdated.is_none())).await;
+    homes.decide(2).await;
 }
 
 #[tokio::test]
@@ -159,6 +163,21 @@ async fn a_node_whose_child_shows_nothing_of_the_switch_learns_it_from_its_peers
     homes.agree_without_1().await;
     homes.await_next_era().await;
     homes.decide(2).await;
+}
+
+#[tokio::test]
+async fn no_node_follows_a_switch_that_the_previous_release_has_long_outlived() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.agree_without_1().await;
+    homes.await_next_era().await;
+    let later = homes.client(1).status().await.unwrap().height + SNAPSHOT_HEIGHTS + 8;
+    homes.until(1, async |api| Some(api.status().await.ok()?.height > later)).await;
+    homes.kill(1);
+    // The folder then looks as if an earlier release had made all of it.
+    homes.shell("rm 1/data/protocol-*");
+    homes.start_with_previous(1);
+    assert!(homes.runs_previous(1).await);
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ const REST_AFTER_LIE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 struct Hearing {
     me: ValidatorId,
-    is_sought: fn(&Handover) -> bool,
+    is_sought: Arc<dyn Fn(&Handover) -> bool + Send + Sync>,
     /// As far as it has been shown, and whether the sought one was on the way.
     known: watch::Sender<(Arc<Committee>, bool)>,
 }
@@ -35,7 +35,7 @@ struct Hearing {
 pub async fn hear_followers(
     listener: TcpListener,
     (me, committee): (ValidatorId, Arc<Committee>),
-    is_sought: fn(&Handover) -> bool,
+    is_sought: impl Fn(&Handover) -> bool + Send + Sync + 'static,
 ) {
     let (known, mut shown) = watch::channel((committee, false));
     let routes = Router::new()
@@ -46,7 +46,7 @@ pub async fn hear_followers(
         .fallback(async || ErrorCode::CatchingUp.because(WHY))
         // Its client's next request must reach the node that then has the port.
         .layer(map_response(async |response: Response| ([(CONNECTION, "close")], response)))
-        .with_state(Hearing { me, is_sought, known });
+        .with_state(Hearing { me, is_sought: Arc::new(is_sought), known });
     tokio::select! {
         _ = shown.wait_for(|&(_, is_found)| is_found) => {}
         never = crate::serve(listener, routes) => match never {},
@@ -82,6 +82,6 @@ async fn take_proof(
         tokio::time::sleep(REST_AFTER_LIE).await;
         return Err(ErrorCode::BadSignature.because(cause));
     }
-    hearing.known.send_replace((committee, was_found || handovers.iter().any(hearing.is_sought)));
+    hearing.known.send_replace((committee, was_found || handovers.iter().any(&*hearing.is_sought)));
     Ok(Json(TestimonyReceipt { news: true }))
 }

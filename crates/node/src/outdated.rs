@@ -1,8 +1,10 @@
 //! The end of a build's use: the network has moved to a release that it does not know.
 
+use crate::{Node, record::Record};
 use lattice_link::MESSAGES_VERSION;
 use lattice_ordering::Ballot;
 use lattice_protocol::{Handover, PROTOCOL_VERSION, Release};
+use lattice_store::Journaled;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -26,13 +28,25 @@ impl Outdated {
     }
 
     /// This stops no node, which must still pass the handover on and serve it to the next release.
-    pub fn by_switch(handover: &Handover) -> Option<Self> {
+    pub fn by_switch(handover: &Handover, height: u64) -> Option<Self> {
         let next = Release::named_by(&handover.changes).filter(|&next| next > THIS_RELEASE)?;
-        Some(Self { protocol: next.protocol, view: handover.view })
+        let stands = !Release::has_lapsed(handover.header.height, height);
+        stands.then_some(Self { protocol: next.protocol, view: handover.view })
     }
 
     pub fn names_a_later_protocol(&self) -> bool {
         self.protocol > PROTOCOL_VERSION
+    }
+}
+
+impl Node {
+    /// That of the newest batch in a node's journal.
+    pub fn height_reached(journal: &Journaled) -> u64 {
+        let height = |record: &Vec<u8>| match postcard::from_bytes(record).ok()? {
+            Record::Batch(batch) => Some(batch.header.height),
+            _ => None,
+        };
+        journal.records.iter().filter_map(height).max().unwrap_or(0)
     }
 }
 
