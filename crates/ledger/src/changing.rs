@@ -147,6 +147,16 @@ impl Ledger {
         self.governance.stake_revisions.get(&validator).copied().unwrap_or(0)
     }
 
+    /// How many changes of stake have passed for the seat's present operator. One in the motion that
+    /// seated it counts too.
+    pub fn stake_changes(&self, validator: ValidatorId) -> u32 {
+        let keeps_it = |it: &&Change| !it.gives_a_seat() || it.validator() != Some(validator);
+        let coming =
+            self.governance.coming_changes().take_while(keeps_it).filter_map(Change::stake);
+        let made = self.governance.stake_changes.get(&validator).copied().unwrap_or(0);
+        made.wrapping_add(coming.filter(|stake| stake.validator == validator).count() as u32)
+    }
+
     /// The changes with which the last height ended its era, if it did.
     pub fn handover(&self) -> Option<&[Change]> {
         Some(&self.governance.enacted[..]).filter(|changes| !changes.is_empty())

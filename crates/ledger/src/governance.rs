@@ -154,6 +154,8 @@ pub(crate) struct Governance {
     pub novices: Signers,
     /// See [`lattice_protocol::StakeChange::revision`]. A seat that is left out has 0.
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
+    /// How many changes of stake each seat's operator has had. One that is left out has had none.
+    pub stake_changes: BTreeMap<ValidatorId, u32>,
     pub roll_call: RollCall,
     /// The motions that vacate seats and passed in the last height, as they were before that.
     vacating: Vec<OpenMotion>,
@@ -558,7 +560,12 @@ impl Governance {
             open.approvals =
                 open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();
         }
-        for validator in due.iter().flat_map(|passed| seats_given(&passed.motion)) {
+        for change in &self.enacted {
+            change.stake().inspect(|stake| revise(&mut self.stake_changes, stake.validator));
+            let Some(validator) = change.validator().filter(|_| change.gives_a_seat()) else {
+                continue;
+            };
+            self.stake_changes.remove(&validator);
             self.authors.entry(validator).or_default().rested_us = 0;
             revise(&mut self.stake_revisions, validator);
         }

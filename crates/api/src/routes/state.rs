@@ -68,6 +68,7 @@ pub async fn get_validator(
         holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
         stake_revision: history.ledger().stake_revision(validator),
+        stake_changes: history.ledger().stake_changes(validator),
         height: Some(history.header().height),
     }))
 }

@@ -59,6 +59,9 @@ pub struct ValidatorDetail {
     /// What the next change of its stake must have.
     #[serde(default)]
     pub stake_revision: u32,
+    /// How many changes of stake have passed for its present operator.
+    #[serde(default)]
+    pub stake_changes: u32,
     /// The final height of this view. Nodes before 0.4.0 leave it out.
     pub height: Option<u64>,
 }

@@ -119,6 +119,21 @@ fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
 }
 
 #[test]
+fn changes_of_stake_are_counted_for_each_operator_as_they_pass() {
+    let mut net = Net::new(7, 1, 2);
+    for (changes, counts) in [
+        (vec![add(7), stake(7, 0, 5)], [0, 1]),
+        (vec![stake(7, 2, 5)], [2, 2]),
+        (vec![seat(7, 0)], [2, 0]),
+    ] {
+        net.agree(0, &changes);
+        let once_passed = net.ledger.stake_changes(7);
+        net.end_era();
+        assert_eq!([once_passed, net.ledger.stake_changes(7)], counts);
+    }
+}
+
+#[test]
 fn a_validator_can_neither_vacate_its_seat_alone_nor_put_that_off_by_moving() {
     let mut net = Net::new(7, 1, 2);
     propose(&mut net, 6, &[vacate(6)]).unwrap();
