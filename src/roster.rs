@@ -73,9 +73,11 @@ impl Watcher {
         let producers = &committee.genesis().producers;
         let gap = Gap::between((ledger, producers), roster, |key| holding(&succession, key));
         let gap = gap.with_context(|| name.clone())?;
-        let state = match gap.groups().map(<[_]>::len).into_iter().sum() {
-            0 => RosterState::Matched,
-            changes => RosterState::Pending { changes },
+        let changes = gap.groups().map(<[_]>::len).into_iter().sum();
+        let state = match clerk::contrary_motion(&gap, ledger) {
+            Some(motion) => RosterState::Opposed { motion },
+            None if changes == 0 => RosterState::Matched,
+            None => RosterState::Pending { changes },
         };
         let Some(finality) = settled.finality.as_ref().filter(|_| is_ready) else {
             return Ok((state, Vec::new()));

@@ -1,13 +1,17 @@
 //! Which motions one validator makes and approves in order to close a gap.
 
 use super::gap::Gap;
-use lattice_ledger::{Ledger, OpenMotion, with_fitting_rules};
-use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, SNAPSHOT_HEIGHTS, ValidatorId};
+use lattice_ledger::{Ledger, Obstacle, OpenMotion, with_fitting_rules};
+use lattice_protocol::{Change, Digest, Expiry, MAX_MOTION_CHANGES, SNAPSHOT_HEIGHTS, ValidatorId};
 
 /// One motion can so hold each group of a gap.
 const FEWEST_AUTHORS: usize = 4;
 /// How long a motion's newcomers wait for those of them who do not arrive.
 const PATIENCE_HEIGHTS: u64 = SNAPSHOT_HEIGHTS;
+/// The others are its expiry and its rules.
+const MOST_IN_A_PART: usize = MAX_MOTION_CHANGES - 2;
+/// An approval cannot be taken back, so a motion must not long outlast the election that it was for.
+const OPEN_FOR_US: u64 = 600_000_000;
 
 pub struct Clerk {
     me: ValidatorId,
@@ -15,13 +19,24 @@ pub struct Clerk {
     turn: Option<u64>,
 }
 
-/// Whether it holds changes of one group, and no more than the rules that those require.
+/// Whether it holds changes of one group, no more than the rules that those require, and a near expiry.
 fn matches(open: &OpenMotion, gap: &Gap, ledger: &Ledger) -> bool {
-    let changes = &open.motion.changes;
-    gap.groups().into_iter().any(|group| {
+    let Some((last, changes)) = open.motion.changes.split_last() else { return false };
+    let is_part_of = |group: &[Change]| {
         let held = Vec::from_iter(group.iter().filter(|it| changes.contains(it)).cloned());
-        !held.is_empty() && with_fitting_rules(&ledger.coming_rules(), held) == *changes
-    })
+        !held.is_empty() && with_fitting_rules(&ledger.coming_rules(), held) == changes
+    };
+    last.expiry().is_some_and(|time_us| time_us <= ledger.now_us() + OPEN_FOR_US)
+        && gap.groups().into_iter().any(is_part_of)
+}
+
+/// A motion on seats that the roster does not ask for, and that liars could pass or complete.
+pub fn contrary_motion(gap: &Gap, ledger: &Ledger) -> Option<Digest> {
+    let may_pass = |open: &&OpenMotion| {
+        open.approved_height.is_some() || open.approvals.count() > ledger.seats().faulty()
+    };
+    let mut motions = ledger.open_motions().filter(may_pass);
+    motions.find(|open| concerns_seats(open) && !matches(open, gap, ledger)).map(|open| open.id)
 }
 
 /// Whether it would take the network away from a roster, if it does not match it.
@@ -37,7 +52,9 @@ fn is_in_hand(change: &Change, matching: &[&OpenMotion], ledger: &Ledger, height
         let has_arrived = change.validator().is_some_and(|seat| open.arrived.contains(seat));
         open.approved_height.is_some_and(|since| !has_arrived || height < since + PATIENCE_HEIGHTS)
     };
+    let awaits_novices = |open: &&_| matches!(ledger.obstacle(open), Some(Obstacle::Novices(_)));
     holders().count() > ledger.seats().faulty()
+        || holders().any(awaits_novices)
         || (change.gives_a_seat() && holders().any(awaits_it))
 }
 
@@ -67,7 +84,7 @@ impl Clerk {
             return (concerns_seats(own) && !matches(own, gap, ledger)).then(Vec::new);
         }
         let (seats, turn) = (ledger.seats(), height / SNAPSHOT_HEIGHTS);
-        let authors = seats.count().div_ceil(MAX_MOTION_CHANGES).max(FEWEST_AUTHORS);
+        let authors = seats.count().div_ceil(MOST_IN_A_PART).max(FEWEST_AUTHORS);
         let lot = |seat: ValidatorId| Digest::of(&[&turn.to_be_bytes(), &seat.to_be_bytes()]);
         if self.turn == Some(turn) || *gap == Gap::default() {
             return None;
@@ -76,20 +93,21 @@ impl Clerk {
         let place = Some(seats.ids().filter(|&seat| lot(seat) < own_lot).count());
         let part = parts(gap, ledger, height).into_iter().nth(place.filter(|&it| it < authors)?)?;
         self.turn = Some(turn);
-        Some(with_fitting_rules(&ledger.coming_rules(), part))
+        let expiry = Expiry { time_us: ledger.now_us() + OPEN_FOR_US };
+        Some([with_fitting_rules(&ledger.coming_rules(), part), vec![expiry.into()]].concat())
     }
 }
 
 /// What is not in hand, in parts that each fit a motion. The first of every group comes first.
 fn parts(gap: &Gap, ledger: &Ledger, height: u64) -> Vec<Vec<Change>> {
     let matching = Vec::from_iter(ledger.open_motions().filter(|it| matches(it, gap, ledger)));
-    let at_once = ledger.rules().seats_given_at_once().min(MAX_MOTION_CHANGES);
+    let at_once = ledger.rules().seats_given_at_once().min(MOST_IN_A_PART);
     let mut parts = Vec::new();
     for group in gap.groups() {
         let left = group.iter().filter(|change| !is_in_hand(change, &matching, ledger, height));
         let left = Vec::from_iter(left.cloned());
         let Some(first) = left.first() else { continue };
-        let size = if first.validator().is_some() { at_once } else { MAX_MOTION_CHANGES };
+        let size = if first.validator().is_some() { at_once } else { MOST_IN_A_PART };
         // A new shard must have the next number, so later ones wait until these have passed.
         let most = if first.shard().is_some() { 1 } else { usize::MAX };
         parts.extend(left.chunks(size).take(most).map(<[_]>::to_vec).enumerate());

@@ -32,11 +32,12 @@ pub struct Elected {
     pub stake_changes: Vec<Payment>,
 }
 
-/// It is due while the seat has this revision, and so is made once, however long it stays in the file.
+/// Its number counts the operator's changes of stake from 0. So it is made once, however long it stays
+/// in the file.
 #[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Payment {
-    pub revision: u32,
+    pub number: u32,
     pub amount: i64,
 }
 
@@ -94,8 +95,9 @@ impl Elected {
             "a stake must change by at least 1 and at most {MAX_AMOUNT}"
         );
         ensure!(
-            self.stake_changes.is_sorted_by(|one, next| one.revision < next.revision),
-            "the revisions of its stake_changes must rise"
+            self.stake_changes
+                .is_sorted_by(|one, next| next.number.checked_sub(1) == Some(one.number)),
+            "the numbers of its stake_changes must rise by one"
         );
         Ok(())
     }

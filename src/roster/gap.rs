@@ -3,7 +3,7 @@
 //! Every node with the same roster finds the same ones. Making some leaves the rest as they were, so
 //! motions that hold different ones can pass in any order.
 
-use super::file::{Elected, Roster};
+use super::file::{Elected, Payment, Roster};
 use anyhow::{bail, ensure};
 use lattice_ledger::Ledger;
 use lattice_protocol::{Change, HexBytes, StakeChange, ValidatorId};
@@ -76,17 +76,10 @@ impl Gap {
                 }
             }
         };
-        let payment = |(&validator, elected): (&ValidatorId, &&Elected)| {
-            let revision = ledger.stake_revision(validator);
-            let due = elected.stake_changes.iter().find(|it| it.revision == revision)?;
-            // Until a newcomer is seated, the revision is that of the seat's last operator.
-            let is_given = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
-            let change = StakeChange { validator, revision, amount: due.amount };
-            (!coming(ledger).any(is_given)).then(|| change.into())
-        };
+        let payments = stayers.iter().map(|(&seat, elected)| due_payment(ledger, seat, elected));
         Ok(Self {
             shards: shard_changes((ledger, present), roster)?,
-            stakes: stayers.iter().filter_map(payment).collect(),
+            stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
             seatings: newcomers.into_values().map(seat).collect(),
             vacatings: leavers.map(|validator| Change::VacateSeat { validator }).collect(),
         })
@@ -95,6 +88,22 @@ impl Gap {
     pub fn groups(&self) -> [&[Change]; 4] {
         [&self.shards, &self.stakes, &self.seatings, &self.vacatings]
     }
+}
+
+fn due_payment(
+    ledger: &Ledger,
+    validator: ValidatorId,
+    elected: &Elected,
+) -> anyhow::Result<Option<Change>> {
+    let is_given = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
+    let made = ledger.stake_changes(validator);
+    let due = elected.stake_changes.iter().find(|it| it.number >= made);
+    // Until a newcomer is seated, the count is that of the seat's last operator.
+    let Some(&Payment { number, amount }) = due.filter(|_| !coming(ledger).any(is_given)) else {
+        return Ok(None);
+    };
+    ensure!(number == made, "it lacks stake change number {made} of validator {validator}");
+    Ok(Some(StakeChange { validator, revision: ledger.stake_revision(validator), amount }.into()))
 }
 
 fn shard_changes(

@@ -1,12 +1,12 @@
 use super::{
-    clerk::Clerk,
+    clerk::{Clerk, contrary_motion},
     file::{Elected, Payment, Roster},
     gap::{Gap, Holding},
 };
-use lattice_ledger::Ledger;
+use lattice_ledger::{Chance, Ledger};
 use lattice_protocol::{
-    Approval, Change, Custody, Digest, HexBytes, INITIAL_STAKE, Identity, Petition, Rules, Secret,
-    Signed, StakeChange, ValidatorId,
+    Approval, Change, Custody, Digest, Entry, Expiry, Hello, HexBytes, INITIAL_STAKE, Identity,
+    Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,12 +78,21 @@ impl Network {
         })
     }
 
+    fn up(&self) -> Vec<ValidatorId> {
+        self.seated().filter(|it| !self.absent.contains(&it.0)).map(|it| it.1).collect()
+    }
+
     fn keys(&self) -> BTreeSet<[u8; 32]> {
         self.seated().map(|it| it.0).collect()
     }
 
     fn log(&mut self, petitions: &[Petition]) {
         self.height += 1;
+        let seen_us = self.ledger.now_us();
+        let hello = |validator| Entry::Hello(signed(Hello { validator, seen_us, probe_ns: 1000 }));
+        let hellos = self.up().into_iter().filter(|&it| self.ledger.owes_hello(it)).map(hello);
+        let chance = Chance { beacon: Digest::default(), term: self.height, starts_term: true };
+        self.ledger.apply(self.height * 500_000, chance, &Vec::from_iter(hellos), &[]);
         self.petitions += self.ledger.govern(self.height, petitions).len();
         for change in self.ledger.handover().unwrap_or_default() {
             let is_out = |it: &&mut Holding| change.unseats().map(Holding::Seat) == Some(**it);
@@ -102,8 +111,7 @@ impl Network {
         let mut proposals = Vec::new();
         for _ in 0..heights {
             let (gap, mut others) = (self.gap(roster).unwrap(), Vec::new());
-            let up = Vec::from_iter(self.seated().filter(|it| !self.absent.contains(&it.0)));
-            for (_, validator) in up {
+            for validator in self.up() {
                 let clerk = self.clerks.entry(validator).or_insert(Clerk::new(validator));
                 let changes = clerk.proposal(&gap, &self.ledger, self.height);
                 proposals.extend(changes.map(|it| self.ledger.proposal(validator, it)));
@@ -147,7 +155,7 @@ fn a_large_election_takes_few_more_petitions_than_its_motions_need() {
     let (mut network, roster) = (Network::new(120), roster(20..180));
     network.follow(&roster, 450);
     assert_eq!(network.keys(), keys(&roster));
-    let fewest = 60_usize.div_ceil(16) * 80 + 2 * 60;
+    let fewest = 60_usize.div_ceil(14) * 80 + 2 * 60;
     assert!(network.petitions < 2 * fewest, "{} against {fewest}", network.petitions);
 }
 
@@ -168,9 +176,9 @@ fn absent_authors_and_newcomers_hold_up_no_other_and_cause_no_endless_motions() 
 #[test]
 fn shards_follow_and_each_payment_is_made_once() {
     let (mut network, mut roster) = (Network::new(4), roster(0..5));
-    let pay = |revision, amount| Payment { revision, amount };
-    roster.validators[1].stake_changes = vec![pay(0, 500), pay(1, -200), pay(3, 7)];
-    roster.validators[4].stake_changes = vec![pay(1, 9)];
+    let pay = |number, amount| Payment { number, amount };
+    roster.validators[1].stake_changes = vec![pay(0, 500), pay(1, -200)];
+    roster.validators[4].stake_changes = vec![pay(0, 9)];
     roster.producers =
         Some([None].into_iter().chain((5..30).map(|it| Some(producer(it)))).collect());
     network.follow(&roster, 600);
@@ -199,11 +207,34 @@ fn only_a_motion_that_matches_in_every_part_is_approved() {
         (vec![right.clone(), Change::Rules(Rules { floor_us: 1000, ..rules })], 0),
         (vec![right, StakeChange { validator: 1, revision: 0, amount: 5 }.into()], 0),
     ] {
-        let mut network = Network::new(10);
-        network.propose(1, changes.clone());
-        let gap = network.gap(&wanted).unwrap();
-        assert_eq!(Clerk::new(0).approvals(&gap, &network.ledger).len(), approvals, "{changes:?}");
+        for (minutes, approvals) in [(Some(10), approvals), (Some(11), 0), (None, 0)] {
+            let mut network = Network::new(10);
+            let expiry = minutes.map(|it| Expiry { time_us: it * 60_000_000 }.into());
+            network.propose(1, changes.iter().cloned().chain(expiry).collect());
+            let gap = network.gap(&wanted).unwrap();
+            assert_eq!(
+                Clerk::new(0).approvals(&gap, &network.ledger).len(),
+                approvals,
+                "{changes:?}"
+            );
+        }
     }
+}
+
+#[test]
+fn a_motion_of_an_earlier_election_is_named_and_lapses_without_its_author() {
+    let (mut network, later) = (Network::new(7), roster(0..7));
+    network.absent = keys(&roster([7]));
+    network.follow(&roster((0..6).chain([7])), 10);
+    let stale = network.ledger.open_motions().next().unwrap().clone();
+    network.absent.extend(keys(&roster([stale.motion.validator])));
+    network.follow(&later, 10);
+    assert_eq!(contrary_motion(&network.gap(&later).unwrap(), &network.ledger), Some(stale.id));
+
+    network.follow(&later, 1200);
+    network.absent = keys(&roster([stale.motion.validator]));
+    network.follow(&later, 200);
+    assert_eq!(network.keys(), keys(&later));
 }
 
 #[test]
@@ -223,6 +254,9 @@ fn a_wrong_roster_is_refused_with_its_cause() {
     says("have the same address", &|it| it.validators[4].address = "HOST2:7600".into());
     says("validators[4]: its proof", &|it| it.validators[4].identity.signing_key = producer(0));
     says("validators[5] have lost their seat", &|it| it.validators.push(elected(0)));
+    says("lacks stake change number 0", &|it| {
+        it.validators[0].stake_changes.push(Payment { number: 1, amount: 5 });
+    });
     says("1 producers for 2 shards", &|it| it.producers = Some(vec![None]));
     says("shard 2 is new", &|it| it.producers = Some(vec![None; 3]));
     says("producers[0] is not a valid", &|it| {

@@ -1,5 +1,6 @@
 //! What a node that follows a roster file shows of it.
 
+use lattice_protocol::Digest;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -10,6 +11,11 @@ pub enum RosterState {
     Matched,
     /// So many changes have yet to pass.
     Pending { changes: usize },
+    /// This motion goes against the file, and may still pass.
+    Opposed {
+        #[schema(value_type = String)]
+        motion: Digest,
+    },
     /// The file is missing or wrong, so the node proposes and approves nothing.
     Refused { cause: String },
 }
@@ -21,6 +27,9 @@ impl fmt::Display for RosterState {
             Self::Pending { changes: 1 } => write!(f, "the roster file asks for 1 more change"),
             Self::Pending { changes } => {
                 write!(f, "the roster file asks for {changes} more changes")
+            }
+            Self::Opposed { motion } => {
+                write!(f, "motion {motion} goes against the roster file, and may still pass")
             }
             Self::Refused { cause } => write!(f, "the roster file is ignored: {cause}"),
         }

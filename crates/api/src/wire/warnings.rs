@@ -71,7 +71,7 @@ impl Status {
             // While nothing becomes final, blocks pile up however many lanes there are.
             self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
-            self.refused_roster(),
+            self.roster_trouble(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane
                 .last_crash
@@ -133,10 +133,10 @@ impl Status {
         })
     }
 
-    fn refused_roster(&self) -> Option<String> {
+    fn roster_trouble(&self) -> Option<String> {
         self.roster
             .as_ref()
-            .filter(|it| matches!(it, RosterState::Refused { .. }))
+            .filter(|it| matches!(it, RosterState::Refused { .. } | RosterState::Opposed { .. }))
             .map(<_>::to_string)
     }
 
