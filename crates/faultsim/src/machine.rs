@@ -13,7 +13,7 @@ use crate::{
     witness::Deed,
 };
 use anyhow::{Result, bail};
-use lattice_node::{NodeError, Tap};
+use lattice_node::{FoundSeat, NodeError, Tap};
 use lattice_protocol::{Anchor, Committee, Seats};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use rand::{RngExt, SeedableRng};
@@ -46,9 +46,9 @@ pub struct Machine {
     seeker: Option<Seeker>,
     /// The machine of the operator who is to have this seat, which shares this one's links.
     successor: Option<(Drive, Option<Seeker>)>,
-    /// Whether its search for a seat has just ended in a process that was greeted, and its successor's.
-    is_new: bool,
-    is_successor_new: bool,
+    /// How the search for a seat has ended in a process that has yet to start its node, and its successor's.
+    found: Option<FoundSeat>,
+    successor_found: Option<FoundSeat>,
     /// When it is next started, if it is down.
     pub start_at: Millis,
     /// Until when it is frozen, and whether its clock runs on meanwhile.
@@ -109,8 +109,8 @@ impl Machine {
             is_newcomer: false,
             seeker: None,
             successor: None,
-            is_new: false,
-            is_successor_new: false,
+            found: None,
+            successor_found: None,
             start_at: 0,
             pause: None,
             slow_syncs,
@@ -282,7 +282,7 @@ impl Machine {
     pub fn swap(&mut self, now: Millis) {
         (self.is_newcomer, self.process, self.start_at) = (true, None, now);
         (self.drive, self.seeker) = self.successor.take().expect("it has arrived");
-        self.is_new = self.is_successor_new && self.seeker.is_none();
+        self.found = self.successor_found.take().filter(|_| self.seeker.is_none());
         (self.site, self.backup) = (Site::Newcomer, (Drive::default(), self.keys.clone()));
     }
 
@@ -336,7 +336,7 @@ impl Machine {
     pub fn settle(&mut self, stays_up: bool, now: Millis) {
         self.pause = None;
         self.seeker.take_if(|_| !stays_up);
-        self.is_new &= stays_up;
+        self.found.take_if(|_| !stays_up);
         let down_for = if stays_up { 0 } else { Millis::MAX };
         if let Some((by, crash)) = &mut self.doom {
             (*by, crash.down_for) = (now, down_for);
@@ -355,7 +355,7 @@ impl Machine {
             let (sent, ended) = seeker.run_for(Duration::from_millis(length));
             step.send(Site::Newcomer.of(self.host.validator), sent);
             if let Some(found) = ended.transpose()? {
-                (*seeking, self.is_successor_new) = (None, found.is_new);
+                (*seeking, self.successor_found) = (None, Some(found));
             }
         }
         Ok(step)
@@ -417,7 +417,8 @@ impl Machine {
 
     /// `None` while the machine does not know its seat.
     fn seek(&mut self, length: Millis, step: &mut Step) -> Option<Result<(), NodeError>> {
-        if !self.has_come_late() && self.key_files != KeyFiles::OnlyRotated {
+        let must_seek = self.has_come_late() || self.key_files == KeyFiles::OnlyRotated;
+        if !must_seek || self.found.is_some() {
             return Some(Ok(()));
         }
         let secret = self.seeker.is_none().then(|| self.operator().secret);
@@ -427,7 +428,7 @@ impl Machine {
         let (sent, ended) = seeker.run_for(Duration::from_millis(length));
         step.send(self.address(), sent);
         self.seeker = ended.is_none().then_some(seeker);
-        Some(ended?.map(|found| self.is_new |= found.is_new))
+        Some(ended?.map(|found| self.found = Some(found)))
     }
 
     fn start(&mut self) -> Result<Process, NodeError> {
@@ -439,7 +440,7 @@ impl Machine {
         Process::start(
             &self.keys,
             &self.load,
-            Operator { is_new: std::mem::take(&mut self.is_new), ..self.operator() },
+            Operator { found: self.found.take(), ..self.operator() },
             self.drive.clone(),
             liar,
             self.rng.random(),
@@ -486,7 +487,7 @@ impl Machine {
             _ => {}
         }
         (self.process, self.pause, self.missed) = (None, None, Duration::ZERO);
-        (self.seeker, self.is_new, self.start_at) = (None, false, now.saturating_add(down_for));
+        (self.seeker, self.found, self.start_at) = (None, None, now.saturating_add(down_for));
         aftermath
     }
 }

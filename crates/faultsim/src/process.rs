@@ -10,7 +10,7 @@ use crate::{
 };
 use lattice_ledger::Standing;
 use lattice_link::{DATAGRAM_BYTES, Socket};
-use lattice_node::{Applied, Attention, Handle, NodeError, Setup, Tap};
+use lattice_node::{Applied, Attention, FoundSeat, Handle, NodeError, Setup, Tap};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
     collections::BTreeMap,
@@ -111,13 +111,12 @@ pub struct Operator {
     pub seat: ValidatorId,
     pub secret: Secret,
     pub keyring: Vec<Secret>,
-    /// See [`Setup::is_new`].
-    pub is_new: bool,
+    pub found: Option<FoundSeat>,
 }
 
 impl Operator {
     pub fn first(keys: &Keys, seat: ValidatorId) -> Self {
-        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat), is_new: false }
+        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat), found: None }
     }
 }
 
@@ -148,7 +147,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         load: &Load,
-        Operator { seat: me, secret, keyring, is_new }: Operator,
+        Operator { seat: me, secret, keyring, found }: Operator,
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
@@ -163,7 +162,7 @@ impl Process {
             committee: keys.committee.clone(),
             secret,
             keyring: Some(Box::new(keyring)),
-            is_new,
+            found,
             disk: Arc::new(drive.clone()),
             signing: Arc::new(drive.clone()),
             socket: Box::new(socket),

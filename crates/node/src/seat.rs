@@ -60,8 +60,8 @@ pub fn stored_succession(
 #[derive(Debug)]
 pub struct FoundSeat {
     pub succession: StoredSuccession,
-    /// For [`crate::Setup::is_new`].
-    pub is_new: bool,
+    /// Validators have told this very process that the key had yet to get its seat.
+    pub(crate) is_new: bool,
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them for

@@ -19,7 +19,7 @@ mod voting;
 pub use eras::finalization_of;
 
 use crate::{
-    Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
+    FoundSeat, Handle, Keyring, Message, NodeError, Outdated, Stats, Tap,
     author::Author,
     canvass::Canvasses,
     catch_up::{CatchUp, Uploads},
@@ -58,8 +58,8 @@ pub struct Setup {
     /// Any that the seat has had. If only a handover names it, call [`crate::find_seat`] first.
     pub secret: Secret,
     pub keyring: Option<Box<dyn Keyring>>,
-    /// [`crate::find_seat`] has learnt in this very process that the key had yet to get its seat.
-    pub is_new: bool,
+    /// What [`crate::find_seat`] has just returned in this process, for this key and these disks.
+    pub found: Option<FoundSeat>,
     pub disk: Arc<dyn Disk>,
     /// Apart from `disk`, so that losing or restoring that leaves it as it is.
     pub signing: Arc<dyn SigningDisk>,
@@ -110,7 +110,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         committee,
         secret,
         keyring,
-        is_new,
+        found,
         disk,
         signing,
         socket,
@@ -123,7 +123,13 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         // Before anything is written.
         check_history(&committee, disk.clone())?;
     }
-    let succession = StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?;
+    // Opening them again would sync both copies again.
+    let (succession, is_new) = match found {
+        Some(FoundSeat { succession, is_new }) => (succession, is_new),
+        None => {
+            (StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?, false)
+        }
+    };
     histories::check_handovers(&succession)?;
     let me = succession.seat_of(&secret.signing_key()).ok_or(NodeError::NotAValidator)?;
     let Store { journal, records, journal_damage, archive, note } =

@@ -198,7 +198,7 @@ impl Cluster {
                 .clone()
                 .unwrap_or(Secret::test_validator(0, node as ValidatorId)),
             keyring: Some(Box::new(machine.spare_keys.clone())),
-            is_new: false,
+            found: None,
             disk: machine.disk.clone(),
             signing: machine.signing.clone(),
             socket,
