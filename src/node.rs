@@ -12,7 +12,7 @@ use crate::{
 use anyhow::{Context, ensure};
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
-use lattice_node::{FoundSeat, Node, Setup, check_history, find_seat, stored_succession};
+use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
@@ -125,14 +125,14 @@ pub fn run<E: Executor>(
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
         let (folder, record) = (disk.clone(), signing.clone());
-        let FoundSeat { succession, is_new } =
+        let found =
             find_seat(&committee, &secret, folder, record, &mut *socket, rand::random()).await?;
-        let me = succession.seat_of(&key).expect("it returns once the key has a seat");
+        let me = found.succession.seat_of(&key).expect("it returns once the key has a seat");
         let owner = Owner { network: *committee.id(), validator: me };
         owner.check(&*disk)?;
         label_folder(&config.data, Some(owner))?;
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
-        let rules = succession.current().rules().clone();
+        let rules = found.succession.current().rules().clone();
         let (worker, lane) = match placement {
             Placement::Thread => {
                 spawn(me, rules, config.lanes, executor, CpuShare::FULL, lane_outputs)
@@ -148,7 +148,7 @@ pub fn run<E: Executor>(
                 committee,
                 secret,
                 keyring: Some(Box::new(KeyFiles::beside(&config.key))),
-                is_new,
+                found: Some(found),
                 disk,
                 signing,
                 socket,

@@ -122,12 +122,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (mut socket, disk) = (socket.metered(traffic), Arc::new(FolderDisk::open(&args.data)?));
         let (key, folder, record) = (keys.in_use(), disk.clone(), signing.clone());
         let seed = rand::random();
-        let is_new = !is_founder
-            && find_seat(&committee, &key, folder, record, &mut socket, seed).await?.is_new;
+        let found = match is_founder {
+            true => None,
+            false => Some(find_seat(&committee, &key, folder, record, &mut socket, seed).await?),
+        };
         let setup = Setup {
             secret: keys.in_use(),
             keyring: Some(Box::new(keys)),
-            is_new,
+            found,
             committee,
             disk,
             signing,

@@ -180,7 +180,7 @@ impl Member {
         let (disk, is_hung) = (Arc::new(MemoryDisk::new()), Arc::<AtomicBool>::default());
         let (handle, node) = lattice_node::start(Setup {
             keyring: None,
-            is_new: false,
+            found: None,
             committee: committee.clone(),
             secret: Secret::test_validator(SEED, me),
             disk: Arc::new(Volume { disk: disk.clone(), is_hung: is_hung.clone() }),
