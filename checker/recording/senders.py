@@ -32,6 +32,9 @@ class Senders:
         self._client = client
         self._readers = readers
         self._rules = client.setup.genesis["rules"]
+        machines = client.setup.groups.get("all") or client.setup.apis
+        self._stranger = max(len(machines), self._rules["validators"])
+        """The first number that no seat ever has."""
         self._seed = client.setup.scenario["seed"]
         self._network = formats.network_id(client.setup.genesis)
         faults = scenario.faults(client.setup)
@@ -138,7 +141,7 @@ class Senders:
         altered = deepcopy(signed)
         if formats.is_report(message):
             altered["message"]["reading"]["time_us"] += 1
-            stranger = message | {"validator": formats.MOST_SEATS}
+            stranger = message | {"validator": self._stranger}
         else:
             altered["message"]["units"] += 1
             stranger = message | {"shard": 1024}  # No motion can add it.
