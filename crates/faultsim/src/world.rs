@@ -435,6 +435,11 @@ impl<'a> World<'a> {
         if let Some(lies) = &plan.hosts[index].lies {
             let leader = self.machines[index].serving().and_then(Process::leader);
             self.network.ports[index].lag = if leader == Some(validator) { lies.lag() } else { 0 };
+            // It may confirm a leaver's history. Only what it sends is false, and not what it holds.
+            let archive = self.machines[index].serving().map(|it| it.handle.archive());
+            if let Some(archive) = archive.filter(|it| it.missing() == 0) {
+                self.reach.has_held(validator, archive.len());
+            }
             return Ok(());
         }
         for deed in step.deeds {

@@ -32,10 +32,10 @@ impl Reach {
     }
 
     /// A leaver with so many verdicts has been told that it may delete them.
-    pub fn check_departure(&self, plan: &Plan, set: &Set, verdicts: u64) -> Result<()> {
+    pub fn check_departure(&self, set: &Set, verdicts: u64) -> Result<()> {
         let holders = set.iter().filter(|seat| self.held.get(seat) >= Some(&verdicts)).count();
         ensure!(
-            holders + plan.liars_in(set) >= quorum_in(set),
+            holders >= quorum_in(set),
             "reach: a leaver may go, and {holders} hold its {verdicts} verdicts"
         );
         Ok(())

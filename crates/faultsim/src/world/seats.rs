@@ -134,7 +134,7 @@ impl World<'_> {
             tracing::info!(ms = self.now, machine = index, "a leaver deletes its folder");
             machine.depart();
             self.summary.departures += 1;
-            self.reach.check_departure(self.plan, &self.set, self.readers[index].verdicts)?;
+            self.reach.check_departure(&self.set, self.readers[index].verdicts)?;
         }
         Ok(())
     }
