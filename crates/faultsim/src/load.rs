@@ -3,7 +3,7 @@
 use crate::{
     Millis,
     keys::{Keys, SHARDS},
-    plan::{FOR_GOOD, Plan},
+    plan::{FOR_GOOD, Plan, Set},
 };
 use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
 use lattice_ledger::{Band, Ledger, near_limit_us};
@@ -60,6 +60,9 @@ pub struct Load {
     pub script: Arc<Script>,
     backers: Backers,
     objectors: Objectors,
+    /// Healed seats outside the gang that are to be vacated. The log refuses a leaver's plain report,
+    /// so a scripted lie would silence one that a bare quorum needs, beside a third that is down.
+    never_lying: Set,
     now: Arc<AtomicU64>,
     bands: Bands,
 }
@@ -108,7 +111,11 @@ impl Load {
         // The last blocks meet exactly a quorum, of which the objector is one.
         let objectors = Objectors::one_a_block_on(LAST_SHARD);
         let (backers, now, bands) = Default::default();
-        Self { script: Arc::new(script), backers, objectors, now, bands }
+        let is_needed =
+            |seat| plan.healed.contains(&usize::from(seat)) && !plan.traffic.liars.contains(&seat);
+        let leaving = (0..plan.validators).filter(|&seat| plan.course.is_ever_vacated(seat));
+        let never_lying = leaving.filter(|&seat| is_needed(seat)).collect();
+        Self { script: Arc::new(script), backers, objectors, never_lying, now, bands }
     }
 
     pub fn set_time(&self, now: Millis) {
@@ -145,15 +152,19 @@ impl Load {
         me: ValidatorId,
         outputs: mpsc::Sender<Output>,
     ) -> impl Worker + use<> {
-        let Self { script, backers, objectors, now, bands } = self.clone();
+        let Self { script, backers, objectors, never_lying, now, bands } = self.clone();
         let mut objections = Objections::new(script.clone(), Some(me));
         (objections.backers, objections.objectors) = (backers, objectors);
         let clock = move || Duration::from_millis(now.load(Relaxed));
         let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
         let lane = Lane::at(Place::alone(), machine, script.rules().clone());
-        let lane = Conduct::new(script, me, lane, clock, objections.clone());
         let (agendas, news) = watch::channel((Agenda::default(), Instant::now()));
-        tokio::spawn(drive(lane, news, outputs));
+        if never_lying.contains(&me) {
+            tokio::spawn(drive(lane, news, outputs));
+        } else {
+            let lane = Conduct::new(script, me, lane, clock, objections.clone());
+            tokio::spawn(drive(lane, news, outputs));
+        }
         Lookout { me, objections, bands, agendas }
     }
 }

@@ -60,7 +60,7 @@ impl Course {
         (1..step).any(|step| self.vacated_in(step).any(|vacated| vacated == seat))
     }
 
-    fn is_ever_vacated(&self, seat: ValidatorId) -> bool {
+    pub fn is_ever_vacated(&self, seat: ValidatorId) -> bool {
         self.is_vacated_before(self.0.len(), seat)
     }
 
