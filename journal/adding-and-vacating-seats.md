@@ -87,6 +87,10 @@ Among 10 with 3 objectors, vacating one of them and two honest seats left 5 appr
 
 The `r` reports are now all inside the block's band, and so on the side of its class. A block with no band yet is judged by exactly those who stay.
 
+The reviewer found the same flaw in giving a seat away, which is older: a lying leaver's vote stayed beside its report, and lying newcomers added theirs. Every leaver's vote now goes, and a vacating waits for those leavers' plain reports too.
+Dropping the vote alone left a block in a fault test one short of its turnout for 84 s. So such a seat still counts for the turnout, and its new operator may vote.
+A change of operators alone does not wait. So in a dispute that is open across one, the reports of liars who left and of liars who came do add up.
+
 Three costs remain. Lying leavers' guarded reports on a bad block can be too shallow to refute its backers, who may then go unslashed, though the block is rejected.
 The order keeps its leavers as silent places, so a block that is open across a large vacating may need its tie, which takes up to 12 s.
 And a block from before a growth needs a quorum of its own set: if 2 of the first 4 fail just after growth to 6, the log goes on, and that block waits for them.

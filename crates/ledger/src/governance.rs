@@ -79,7 +79,7 @@ pub enum Denial {
     TooFewReady { ready: usize, needed: usize },
     #[error("this seat's keys change after height {0}; until then it cannot change itself")]
     KeysAreChanging(u64),
-    #[error("motion {0} is approved and vacates this seat, so it can no longer change itself")]
+    #[error("motion {0} is approved and takes away this seat, so it can no longer change itself")]
     Leaving(Digest),
     #[error(
         "this seat has changed itself too often; it can again in {hours} hours, or sooner by another validator's motion"
@@ -338,10 +338,13 @@ impl Governance {
         }
     }
 
-    /// The id of an approved motion that vacates the seat.
+    /// The id of an approved motion that vacates seats, and sends this one's operator away.
     pub fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
         let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
-        approved.find(|it| seats_vacated(&it.motion).any(|id| id == validator)).map(|it| it.id)
+        let unseats_it = |change: &Change| change.unseats() == Some(validator);
+        approved
+            .find(|it| it.motion.vacates() && it.motion.changes.iter().any(unseats_it))
+            .map(|it| it.id)
     }
 
     /// `None` if it has passed.
@@ -511,6 +514,9 @@ impl Governance {
     /// G4. A motion that vacates seats is open again, since its roll call would be stale by then.
     pub fn put_off(&mut self, height: u64) {
         self.scheduled.retain(|passed| !passed.motion.vacates());
+        for seat in self.vacating.iter().flat_map(|open| seats_staked(&open.motion)) {
+            self.stake_revisions.entry(seat).and_modify(|it| *it = it.wrapping_sub(1));
+        }
         self.open.extend(self.vacating.drain(..).map(|open| (open.motion.validator, open)));
         for passed in self.scheduled.iter_mut().filter(|passed| passed.height <= height) {
             passed.height += SNAPSHOT_HEIGHTS;

@@ -19,7 +19,7 @@ pub enum Obstacle {
     Absent(Vec<ValidatorId>),
     #[error("seats are being added, or a block from before that is still open")]
     Growth,
-    #[error("validator {0} has a plain report on a block that is still open")]
+    #[error("the leaver of seat {0} has a plain report on a block that is still open")]
     Staked(ValidatorId),
 }
 
@@ -103,8 +103,13 @@ impl Ledger {
         }
         let staying = self.seats.after(changes());
         // It would stay in the block's set, where it could bring the liars to over a third.
-        let mut stakers = self.blocks.iter().flat_map(OpenBlock::plain_reporters);
-        if let Some(leaver) = stakers.find(|&id| !staying.contains(id)) {
+        let leavers = Signers::from_iter(changes().filter_map(Change::unseats));
+        let staked_leaver = |block: &OpenBlock| {
+            block
+                .plain_reporters()
+                .find(|&id| leavers.contains(id) || self.legacy.has_left(id, &block.reference))
+        };
+        if let Some(leaver) = self.blocks.iter().find_map(staked_leaver) {
             return Some(Obstacle::Staked(leaver));
         }
         let missed = self.governance.roll_call.missed.iter();

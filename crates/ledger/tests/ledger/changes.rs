@@ -424,7 +424,7 @@ fn a_newcomer_votes_for_itself_and_inherits_no_outvoted_vote() {
     pass_motion(&mut net, &[seat(0, 0), seat(1, 1)]);
     net.ledger.govern(64, &[]);
     let effects = net.read_all(&Vec::from_iter(0..30), block, valid(400));
-    assert_eq!(effects.standings[..2], [Standing::Admissible, Standing::Late]);
+    assert_eq!(effects.standings[..2], [Standing::Admissible; 2]);
     assert_eq!((effects.accepted.len(), effects.outvoted), (1, vec![]));
 }
 

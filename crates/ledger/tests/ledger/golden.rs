@@ -149,18 +149,18 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
     entries
 }
 
-/// A seat is added first. Of the later motions one stays open, and the others pass by the last height.
+/// A seat is vacated first. Of the later motions one stays open, and the others pass by the last height.
 fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
     let motion = |validator, changes| Petition::from(signed(ledger.proposal(validator, changes)));
     if height == 330 {
-        let growth = motion(1, vec![crate::seats::add(VALIDATORS + 2)]);
-        return [vec![growth.clone()], approvals(&growth, 0..600), arrivals(&growth)].concat();
+        let vacating = motion(1, vec![crate::seats::vacate(7)]);
+        return [vec![vacating.clone()], approvals(&vacating, 0..600)].concat();
     } else if height != LEAP {
         return Vec::new();
     }
     let seats = (0..15).map(|nth| seat(nth * 60, nth));
     let passing =
-        motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS + 1, 4, 20)))]).collect());
+        motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS - 1, 4, 20)))]).collect());
     let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
     let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
     let resizing = motion(
@@ -169,10 +169,11 @@ fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
             crate::shards::add(40),
             Change::RetireShard { shard: 2 },
             crate::stakes::stake(5, 0, -7),
-            crate::seats::vacate(7),
+            crate::seats::add(VALIDATORS + 2),
         ],
     );
-    let consents = [approvals(&passing, 0..601), approvals(&resizing, 0..601)].concat();
+    let consents =
+        [approvals(&passing, 0..601), approvals(&resizing, 0..601), arrivals(&resizing)].concat();
     [vec![passing.clone(), own, open, resizing], consents, arrivals(&passing)].concat()
 }
 

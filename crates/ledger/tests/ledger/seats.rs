@@ -105,6 +105,8 @@ fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
         (vec![add(9), add_as(9, 0)], ChangeError::OccupiedSeat(9)),
         (vec![add(MAX_VALIDATORS)], ChangeError::SeatNumber),
         (vec![vacate(6), add(7)], ChangeError::AddsAndVacates),
+        (vec![Change::Rules(rules(8, 1, 2))], ChangeError::FixedRule),
+        (vec![add(7), Change::Rules(rules(7, 1, 2))], ChangeError::FixedRule),
         (vec![vacate(7)], ChangeError::UnknownValidator(7)),
         (vec![vacate(6); 2], ChangeError::UnknownValidator(6)),
         (vec![vacate(6), stake(6, 0, 1)], ChangeError::UnknownValidator(6)),
@@ -267,6 +269,23 @@ fn the_votes_of_liars_who_leave_do_not_add_to_those_of_liars_who_stay() {
 }
 
 #[test]
+fn nor_do_those_of_liars_whose_seats_are_given_away_and_no_set_shrinks_around_their_reports() {
+    let mut net = Net::new(10, 1, 8);
+    let block = net.submit();
+    net.report_all(&[0, 1, 2], block, valid(400));
+    net.agree(3, &[seat(0, 0), seat(9, 1)]);
+    net.agree(4, &[vacate(8)]);
+    assert_eq!(
+        ([net.end_era(), net.end_era()], net.obstacle()),
+        ([10; 2], Some(Obstacle::Staked(0)))
+    );
+    // One newcomer is honest and one lies, so three lie in each era.
+    net.read_all(&[9], block, valid(400));
+    net.read_all(&[3, 4, 5], block, overrun());
+    assert_eq!(net.wait(13).accepted, []);
+}
+
+#[test]
 fn neither_a_leaver_nor_its_seats_next_operator_has_a_say_in_an_open_block() {
     let mut net = Net::new(10, 1, 2);
     let (block, _, objector) = net.disputed(Class::Bad);
@@ -317,7 +336,7 @@ fn a_vacating_has_its_notice_and_goes_before_other_seats_own_motions() {
 #[test]
 fn a_vacating_that_a_hold_puts_off_must_pass_again() {
     let mut net = Net::new(10, 1, 2);
-    net.agree(0, &each(7..10, vacate));
+    net.agree(0, &[vacate(7), vacate(8), vacate(9), stake(1, 0, 5)]);
     net.call_roll(48);
     net.ledger.govern(63, &[]);
     assert_eq!(net.ledger.scheduled().len(), 1);
@@ -326,6 +345,7 @@ fn a_vacating_that_a_hold_puts_off_must_pass_again() {
     net.agree(1, &[seat(6, 0)]);
     assert_eq!(net.obstacle(), Some(Obstacle::OtherLeavers));
     assert_eq!([net.end_era(), net.end_era()], [10, 7]);
+    assert_eq!(net.ledger.stake_revision(1), 1);
 }
 
 #[test]
