@@ -32,7 +32,7 @@ impl Ledger {
 
     fn note_turnout(&mut self, rules: &Rules, block: &BlockRef) {
         let open = &self.blocks[block];
-        if open.polled_us.is_none() && open.count_votes(Vote::is_cast) >= rules.quorum() {
+        if open.polled_us.is_none() && open.turnout() >= rules.quorum() {
             self.blocks.get_mut(block).polled_us = Some(self.now_us);
         }
         let open = &self.blocks[block];

@@ -18,7 +18,8 @@ fn hand_over(net: &mut Planned, height: u64, changes: Vec<Change>) {
     ledger.govern(height, &Vec::from_iter([proposal].into_iter().chain(approvals).chain(arrivals)));
     let is_handed_over = (height + 1..height + 200).any(|height| {
         net.act(|net| {
-            net.after(1, &[]);
+            let called = net.ledger.seats().ids().filter(|&id| net.ledger.is_called(id));
+            net.after(1, &Vec::from_iter(called.map(|id| net.hello(id, 1_000_000))));
             net.ledger.govern(height, &[]);
             net.ledger.handover().is_some()
         })
