@@ -23,10 +23,10 @@ const MOST_QUEUE_BYTES: usize = 32 << 20;
 /// Nothing leaves while something of an earlier priority waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// What the node sends of its own accord: proposals, votes, entries and checks. They leave in
+    /// What the node sends of its own accord: proposals, votes and checks. They leave in
     /// order, since a request for a vote that overtook its proposal would draw a second copy.
     Own,
-    /// What a peer has asked for and needs soon. Peers take turns.
+    /// What a peer has asked for and needs soon, and entries for a leader. Peers take turns.
     Asked,
     /// What a peer has asked for and can wait for. Peers take turns.
     History,

@@ -7,7 +7,9 @@ use crate::{
     reception::{MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
-use lattice_link::{DATAGRAM_BYTES, Link, Priority, Socket, timers::SENT_AT_ONCE};
+use lattice_link::{
+    DATAGRAM_BYTES, Limit, Limiter, Link, Priority, Socket, timers::SENT_AT_ONCE, wire_bytes,
+};
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
 use std::{
     collections::VecDeque,
@@ -25,6 +27,9 @@ use tokio::{
 
 /// In one turn, so that a flood cannot keep the node from voting.
 const MOST_READS: usize = 1024;
+/// Of the uplink. Past the log's capacity, copies of waiting entries would otherwise take all of it,
+/// and so lower that capacity further.
+const SHARE_FOR_OFFERS: f64 = 1.0 / 8.0;
 
 /// Whether the node's era is the network's, as far as it can tell.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +50,8 @@ pub struct Network {
     next_release: Pin<Box<Sleep>>,
     /// See [`Self::burst_to_await`].
     burst_ends: Option<Instant>,
+    /// Bytes of entries and waiting blocks that have gone to leaders.
+    offered: Limiter,
     tap: Option<Box<dyn Tap>>,
     /// Emptied after each read of the socket.
     inbox: VecDeque<(ValidatorId, Message)>,
@@ -70,6 +77,7 @@ impl Network {
             socket,
             next_release: Box::pin(sleep_until(Instant::now())),
             burst_ends: None,
+            offered: Limiter::default(),
             tap,
             inbox: VecDeque::new(),
             words: VecDeque::new(),
@@ -82,7 +90,8 @@ impl Network {
         // Any peer can draw thousands of answers a second, and votes must not wait behind them.
         let is_answer =
             matches!(message, Message::Ordering(lattice_ordering::Message::Answer { .. }));
-        self.send_with(if is_answer { Priority::Asked } else { Priority::Own }, to, message);
+        let may_wait = is_answer || is_offer(&message);
+        self.send_with(if may_wait { Priority::Asked } else { Priority::Own }, to, message);
     }
 
     pub fn send_with(&mut self, priority: Priority, to: Vec<ValidatorId>, message: Message) {
@@ -94,14 +103,31 @@ impl Network {
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
             if !to.is_empty() {
+                let bytes = message.encode();
+                if is_offer(&message) {
+                    self.offered.spend(
+                        wire_bytes(bytes.len()) as f64,
+                        self.offers(),
+                        Instant::now(),
+                    );
+                }
                 let send =
                     if is_chatter(&message, &to) { Link::send_chatter } else { Link::send_with };
-                send(&mut self.link, priority, &to, message.encode(), self.socket.as_mut());
+                send(&mut self.link, priority, &to, bytes, self.socket.as_mut());
             }
             if is_for_me {
                 self.inbox.push_back((self.me, message));
             }
         }
+    }
+
+    pub fn has_room_for_offers(&self, now: Instant) -> bool {
+        self.offered.room(self.offers(), now) > 0.0
+    }
+
+    fn offers(&self) -> Limit {
+        let per_second = self.link.uplink_rate() * SHARE_FOR_OFFERS;
+        Limit { per_second, at_once: per_second }
     }
 
     pub fn tell(&mut self, to: Sender, word: Word) {
@@ -259,6 +285,10 @@ impl Network {
             }
         }
     }
+}
+
+fn is_offer(message: &Message) -> bool {
+    matches!(message, Message::Entries(_) | Message::Waiting(_))
 }
 
 /// What passes between all pairs after a start, and a leader's broadcasts. Its prods check the paths
