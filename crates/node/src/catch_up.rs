@@ -98,6 +98,10 @@ impl CatchUp {
         self.downloads.is_at_a_loss(now)
     }
 
+    pub fn does_history_fill_a_thin_line(&self, now: Instant) -> bool {
+        self.downloads.does_history_fill_a_thin_line(now)
+    }
+
     pub fn anchor(&self) -> Option<&Anchor> {
         self.anchor.as_ref()
     }

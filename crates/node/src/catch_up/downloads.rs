@@ -29,6 +29,8 @@ const MAX_ASKED_AT_ONCE: usize = 64;
 const MAX_SOURCES: usize = 4;
 const MAX_RACING: usize = 3;
 const REFUSALS_THAT_CONVINCE: u32 = 3;
+/// Pieces a second, which take about 1 Mbit/s.
+const THIN_RATE: f64 = 100.0;
 
 /// When something is next due, at intervals that double.
 #[derive(Clone, Copy)]
@@ -229,6 +231,11 @@ impl Downloads {
     pub fn page_bytes(&self, now: Instant) -> usize {
         let pieces = self.filling_rate(now).map(|rate| (rate as usize).max(FIRST_PIECES / 2));
         pieces.map_or(PAGE_BYTES, |pieces| PAGE_BYTES.min(pieces * PIECE_BYTES))
+    }
+
+    pub fn does_history_fill_a_thin_line(&self, now: Instant) -> bool {
+        self.downloads.iter().any(|download| matches!(download.item, Item::Verdicts { .. }))
+            && self.filling_rate(now).is_some_and(|rate| rate < THIN_RATE)
     }
 
     fn filling_rate(&self, now: Instant) -> Option<f64> {

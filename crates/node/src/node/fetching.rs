@@ -7,6 +7,7 @@ use crate::{
     chain::Snapshot,
     leavers::Word,
     peer::Peer,
+    timers::STRANDED_AFTER,
 };
 use bytes::Bytes;
 use lattice_link::Priority;
@@ -27,6 +28,12 @@ impl Node {
             self.chain.forget_before(anchor.header.view);
         }
         self.send_fetches(now);
+    }
+
+    /// A leader gets all entries. On a line that is full they would push out the next proposals.
+    pub(super) fn leaves_leading_to_others(&self, now: Instant) -> bool {
+        self.catch_up.does_history_fill_a_thin_line(now)
+            && self.clients.standstill.notarized_age(now) < STRANDED_AFTER
     }
 
     /// Prunes the journal, and mends the archive.

@@ -306,3 +306,6 @@ fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
 fn is_history(letter: &[u8]) -> bool {
     letter.len() > DATAGRAM_BYTES / 2
 }
+
+#[cfg(test)]
+mod tests;
