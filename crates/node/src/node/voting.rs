@@ -44,7 +44,8 @@ impl Node {
         }
         let notarized = self.overlay.notarization().map(|quorum| quorum.ballot.header);
         let reach = self.reach(notarized.unwrap_or(self.root()))?;
-        self.overlay.set_fit_to_lead(matches!(reach, Reach::Held(_)));
+        let is_willing = !self.leaves_leading_to_others(Instant::now());
+        self.overlay.set_fit_to_lead(is_willing && matches!(reach, Reach::Held(_)));
         let tip = match reach {
             Reach::Held(tip) => tip,
             Reach::Lacking(gap) => return Ok(Some(gap)),
