@@ -82,6 +82,8 @@ struct Outcome {
     bytes_sent: usize,
     /// The share of proposals that did not fit the queue.
     proposals_cut: f64,
+    /// The share of them at which the node would have left leading to others.
+    declined: f64,
 }
 
 impl Network {
@@ -147,7 +149,7 @@ impl Network {
         let false_snapshot = Bytes::from(vec![8; MAX_SNAPSHOT_BYTES * usize::from(false_snapshot)]);
         let mut events =
             BTreeMap::from([((start, 0), Event::Tick), ((start, -2), Event::Proposal)]);
-        let (mut proposals, mut cut) = (0, 0);
+        let (mut proposals, mut cut, mut declined) = (0, 0, 0);
         let (mut order, mut held, mut free_at, mut bytes_sent) = (1.., 0, start, 0);
         let (mut first_asked, mut wake, mut gap) = (None, None::<Instant>, Some(self.gap));
         loop {
@@ -169,6 +171,7 @@ impl Network {
                     let end = free_at.max(now) + PROPOSALS_APART.mul_f64(link.log_share);
                     (free_at, proposals, cut) =
                         (end.min(full), proposals + 1, cut + u32::from(end > full));
+                    declined += u32::from(laggard.does_history_fill_a_thin_line(now));
                     events.insert((now + PROPOSALS_APART, -2), Event::Proposal);
                     continue;
                 }
@@ -219,8 +222,14 @@ impl Network {
             }
             let (tree_size, root) = (self.archive.len(), self.archive.frontier().root());
             if gap.is_none() && held == tree_size {
-                let proposals_cut = f64::from(cut) / f64::from(proposals);
-                return Outcome { seconds: (now - start).as_secs_f64(), bytes_sent, proposals_cut };
+                let [proposals_cut, declined] =
+                    [cut, declined].map(|count| f64::from(count) / f64::from(proposals));
+                return Outcome {
+                    seconds: (now - start).as_secs_f64(),
+                    bytes_sent,
+                    proposals_cut,
+                    declined,
+                };
             }
             laggard.set_goal(Some(self.goal.clone()));
             laggard.plan(gap, &behind, 0, now);
@@ -307,6 +316,17 @@ fn history_takes_only_the_room_that_proposals_leave() {
             assert!(proposals_cut < 0.1 && seconds < 2.0 * least_s);
         }
     }
+}
+
+#[test]
+fn a_node_declines_to_lead_while_history_fills_its_line_and_only_if_that_is_thin() {
+    let network = Network::with_history(15_000, u64::MAX, 40_000);
+    let declined = |kbit_s, log_share| {
+        let line = Link { queue_ms: 1000, log_share, ..link(kbit_s, 2) };
+        network.catch_up(line, &HONEST, 0).declined
+    };
+    assert!(declined(470.0, 0.7) > 0.9, "{}", declined(470.0, 0.7));
+    assert_eq!(declined(10_000.0, 0.1), 0.0);
 }
 
 #[test]
