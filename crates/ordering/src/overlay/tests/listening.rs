@@ -136,7 +136,7 @@ fn among_many_it_ends_its_hold_with_the_others_and_leaves_its_marks_a_few_at_a_t
     for step in 0..400 {
         if step == 200 {
             assert!(
-                (899..940).contains(&marked.len()),
+                (900..940).contains(&marked.len()),
                 "without loss, second copies take their time"
             );
             network.overlay.set_line(None, 0.1);
