@@ -12,7 +12,7 @@ In each view a quarter of the seats, which lie side by side, are *spares*. A spa
 
 - It needs no lock, so it checks the view's finalization in place of its notarization. Every node therefore does one pairing check a height, and learns what is final every fourth height for nothing.
 - Most of the absent now make whole groups of eight seats, whose key sums are kept. A check adds about 105 points in place of 300.
-- Any prod ends the rest. So does a failed term, a hold, slow links or disks, or a missing finalization of its last turn.
+- Any prod ends the rest. So does a failed term, a hold, a slow disk, or a missing finalization of its last turn.
 - Once a certificate shows that spares were needed, all vote until the next multiple of 16 views. With over a twelfth down, one view in 16 therefore waits for a prod.
 
 ## Why it is safe
@@ -28,7 +28,17 @@ Liars can make everyone vote, by prodding or by voting as spares, which costs wh
 
 ## What it gained by itself
 
-300 processes with the entries of 900 (`realistic` on three lanes), heights of 250 ms, one run each on a busy host. Ed25519 does the same work in both, and shows that the host was about as fast.
+900 processes on a quiet Zen 3, `realistic` for 60 s, three alternating pairs on new seeds. Cells are medians, with ranges.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s |
+|---|---|---|---|
+| All vote | 17.9 (17.6–18.3) | 5.5 (5.3–5.8) | 3.4 (3.3–4.2) |
+| With spares | 16.9 (16.8–16.9) | 5.0 (5.0–5.5) | 3.5 (3.2–3.7) |
+
+That is 5.8%. **I had expected 10 to 12%, and had said that I would delete them under 8%.** They stay because a core is still the second largest saving that we found, and the waits are no worse.
+In `cheap-storm` they gained nothing (22.9 and 22.8 cores, one pair). We infer that its rounds of 0.7 s draw prods, which end the rest.
+
+Before that, 300 processes with the entries of 900 (`realistic` on three lanes), heights of 250 ms, one run each on a busy host. Ed25519 does the same work in both, and shows that the host was about as fast.
 
 | | A node's CPU, ms/s | BLS | Ed25519 | Undisputed p50, p99 |
 |---|---|---|---|---|
@@ -37,8 +47,11 @@ Liars can make everyone vote, by prodding or by voting as spares, which costs wh
 
 The price is that a round waits for 89% of the voters, and no longer for the quickest 67% of all. In the example `spread`, with 150 validators and 16 kB, the median notarization went from 176 to 181 ms.
 It was unchanged with a third down (189 ms) or relaying falsely (599 ms).
+On three distant sites the price is real, since the quorum then needs the farthest one. The simulator gave `large-calm` heights of 0.56 s in place of 0.40, and 200 real nodes 0.40 in place of 0.38.
+So a node rests only if its median round trip was under 60 ms within the last 512 views.
 
-Networks of under 48 have no spares, and the fault simulation's are all smaller. So we ran 168 of its seeds with that limit set to 4, where a single missing vote calls the spare. All passed.
+Networks of under 48 have no spares, and nearly all that the fault simulation draws are smaller. So we ran 168 of its seeds with that limit set to 4, where a single missing vote calls the spare. All passed.
+Two written plans have 48 whole nodes, with a power cut and with liars who never finalize.
 
 ## Other options
 
@@ -47,6 +60,7 @@ None of these was built. Savings are shares of a node's CPU in `realistic`, by a
 | Option | Saves | Why not |
 |---|---|---|
 | Spares also skip the entries' signatures, until a certificate vouches for them | 4%, or 1.5% if only idle ones do | A lane takes its ratio and its depth from the ledger, so it must not see one that a leader may have forged. A lane that waits for the certificate delays nearly every block |
+| A spare leaves a large batch alone until it is notarized, as a laggard does | Up to 3 cores of `cheap-storm` without IFMA | It is safe, and worth trying. But prods must first wait as long as such a batch takes to check |
 | A spare rests for a whole term, and checks one certificate of four | 4% | The overlay would have to run on views that no checked certificate has opened. Taking turns by view gets as much from the finalizations |
 | Each voter skips a fixed third of the readings and guarded reports | 6%, and more in storms | Every quorum would still hold an honest checker of each. But `f + 1` liars could then forge entries, where now it takes `q`, and lanes would start on unchecked ledgers |
 | Heights of 200 ms, with votes on every third | Nothing against heights of 420 ms | A dispute's five steps would gain 0.35 s, and a routine block's two steps nothing |
@@ -58,4 +72,5 @@ None of these was built. Savings are shares of a node's CPU in `realistic`, by a
 
 - My first rule let a prod alone call the spares. Liars who notarize and never finalize would then have stopped all finality on quick heights, since a spare that has notarized the next view may no longer finalize this one.
   Hence the rule about the last turn's finalization.
+- Finalizations that a spare's own had covered stayed in the list of deferred ones, and their age still set off a check every 2 s. The profile showed a seventh of all pairings there.
 - I first wanted those outside the last certificate to rest, since they are the slowest. But they would rest for good, and would be scattered.
