@@ -77,10 +77,10 @@ impl Note {
                 None
             }
             Self::Call { key, nonce, .. } => {
-                let arrived = arrival_in(ledger, key);
-                let awaited = || ledger.awaited_operators().find(|(it, _)| it.signing_key == key);
-                let ((arrival, address), has_arrived) =
-                    (arrived.or_else(awaited)?, arrived.is_some());
+                // One motion may await a key that has already arrived for another.
+                let awaited = ledger.awaited_operators().find(|(it, _)| it.signing_key == key);
+                let (arrival, address) = awaited.or_else(|| arrival_in(ledger, key))?;
+                let has_arrived = awaited.is_none();
                 let welcome =
                     Self::Welcome { from: me, era: courier.era(), nonce, arrival, has_arrived };
                 socket.send_to(arrival.validator, address, &welcome.datagram());

@@ -35,7 +35,8 @@ struct Wired {
     letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Packet>,
     unread: Arc<Mutex<usize>>,
-    addresses: [String; 4],
+    /// With room for one seat that is added.
+    addresses: [String; 5],
 }
 
 pub fn first_address(seat: ValidatorId) -> String {
@@ -52,8 +53,9 @@ impl Socket for Wired {
     }
 
     fn send_to(&mut self, to: ValidatorId, address: &str, datagrams: &[u8]) {
-        self.letters_to.lock().unwrap()[usize::from(to)] +=
-            usize::from(datagrams[..2] == [0xff; 2]);
+        if let Some(letters) = self.letters_to.lock().unwrap().get_mut(usize::from(to)) {
+            *letters += usize::from(datagrams[..2] == [0xff; 2]);
+        }
         self.reply(resolved(address), datagrams);
     }
 
@@ -131,7 +133,7 @@ impl Cluster {
 
     fn plug_in(&self, node: usize) -> Wired {
         let (wire, incoming) = mpsc::unbounded_channel();
-        let addresses = [0, 1, 2, 3].map(first_address);
+        let addresses = [0, 1, 2, 3, 4].map(first_address);
         let own = resolved(self.machines[node].address.as_ref().unwrap_or(&addresses[node]));
         self.wires.lock().unwrap().insert(own, wire);
         Wired {

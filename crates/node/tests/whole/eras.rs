@@ -776,3 +776,26 @@ async fn an_anchor_keeps_a_height_that_only_the_handover_shows_to_be_final() {
     let anchor = lattice_node::anchor_in(&cluster.committee, folder, false, [0; 32]).unwrap();
     assert_eq!(anchor.unwrap().header, cluster.node(0).succession().last().unwrap().header);
 }
+
+/// That is how operators get past a newcomer who never starts.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_has_arrived_for_a_stuck_motion_arrives_for_another() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    pass(5).await;
+    let add = |validator| {
+        let (identity, address) = (newcomer(8 + validator).identity(), format!("new:{validator}"));
+        Change::AddSeat { validator, identity, address }
+    };
+    cluster.kill(3);
+    let seeking = cluster.seek(3, newcomer(12), "new:4");
+    let rules = cluster.committee.rules();
+    cluster.pass_motion(lattice_ledger::with_fitting_rules(rules, vec![add(4), add(5)])).await;
+    assert!(cluster.node(0).settled().ledger.open_motions().any(|open| open.arrived.contains(4)));
+    let motion = cluster.propose(1, lattice_ledger::with_fitting_rules(rules, vec![add(4)])).await;
+    for validator in [0, 2] {
+        let approval =
+            cluster.key(validator).sign(cluster.committee.id(), Approval { validator, motion });
+        assert_eq!(soon(cluster.node(0).petition(Petition::Approval(approval))).await, Ok(Ok(())));
+    }
+    assert_eq!(soon(seeking).await.unwrap(), Some(4));
+}
