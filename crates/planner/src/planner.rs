@@ -12,9 +12,10 @@ use crate::{
     round::Round,
     settings::Settings,
     task::may_answer,
+    terms::Terms,
     turns::Turns,
 };
-use lattice_ledger::{Effects, Ledger, OpenBlock, SkipList, Vote};
+use lattice_ledger::{Effects, Ledger, OpenBlock, Vote};
 use lattice_protocol::{Block, ValidatorId};
 use std::collections::BTreeSet;
 
@@ -28,6 +29,7 @@ pub struct Planner {
     pub(crate) lateness: Lateness,
     turns: Turns,
     booking: Booking,
+    terms: Terms,
     /// W8: when a block last closed without a dispute, though it had a plain report.
     false_start_us: Option<u64>,
 }
@@ -47,7 +49,8 @@ impl Planner {
                 self.turns.surcharge(open, &mut self.plans[index].ticket, 0);
             }
         }
-        let Self { settings, plans, forecast, lateness, turns, booking, false_start_us } = self;
+        let Self { settings, plans, forecast, lateness, turns, booking, terms, false_start_us } =
+            self;
         if effects.closed.iter().any(|open| open.dispute().is_none() && !open.evidence.is_empty()) {
             *false_start_us = Some(ledger.now_us());
         }
@@ -60,6 +63,7 @@ impl Planner {
         let review = Review { settings, ledger, forecast, lateness, is_crowded, do_stakes_tell };
         *plans = review.renew(std::mem::take(plans), turns);
         booking.book(Round::new(settings, ledger, lateness, plans, forecast));
+        terms.follow(settings, ledger, forecast, lateness);
     }
 
     /// The skip list that an honest leader names, sorted.
@@ -114,15 +118,9 @@ impl Planner {
             && self.booking.room.was_shut_within(after_us + self.forecast.last_step_us, ledger)
     }
 
-    /// W12: many are missing whom new blocks do not skip yet, and the lanes are full for it.
-    pub fn awaits_skip_list(&self, ledger: &Ledger) -> bool {
-        let (late, few) = (&self.lateness.named, ledger.seats().faulty() / 4);
-        if self.forecast.full_percent <= 33 || late.len() <= few {
-            return false;
-        }
-        let lacks_many = |list: &SkipList| late.iter().filter(|&&id| !list.skips(id)).count() > few;
-        let newest = ledger.open_blocks().max_by_key(|open| open.logged_us);
-        newest.is_some_and(|open| open.order.walks.iter().all(lacks_many))
+    /// W12: whether the leader should end its term now, since full lanes wait for a skip list.
+    pub fn wants_short_terms(&self) -> bool {
+        self.terms.are_short
     }
 
     pub(crate) fn plan(&self, open: &OpenBlock) -> Option<&Plan> {

@@ -324,3 +324,25 @@ fn on_slow_heights_a_block_goes_to_everyone_while_it_has_heights_left() {
     });
     assert!(asked[0] < 30 && asked[2] == 90, "{asked:?}");
 }
+
+/// Leaders here name no one, so no list ever comes.
+#[test]
+fn terms_are_short_while_full_lanes_wait_for_a_skip_list_but_not_for_ever() {
+    let mut net = Planned::new(90, 3, 30);
+    let mut short_terms = |missing, heights| {
+        let is_short = |_: &_| {
+            let open = net.net.ledger.open_blocks().map(|open| open.reference);
+            let seats =
+                open.flat_map(|it| net.called(it, Seated).into_iter().map(move |id| (id, it)));
+            let answers =
+                seats.filter(|&(id, _)| id >= missing).map(|(id, it)| read(id, it, valid(100)));
+            let answers = Vec::from_iter(answers);
+            net.act(|net| (net.after(SECOND / 2, &answers), net.submit()));
+            net.planner.wants_short_terms()
+        };
+        (0..heights).filter(is_short).count()
+    };
+    assert_eq!(short_terms(0, 40), 0);
+    assert!(short_terms(25, 120) >= 25);
+    assert_eq!(short_terms(25, 80), 10);
+}
