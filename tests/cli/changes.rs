@@ -97,7 +97,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
     let (erin, dave) = (key("erin/erin.key"), key("dave/dave.key"));
     for expected in [
         &format!("Validator 0 has the key {} from height", key("alice/alice.key")),
-        "slash_factor goes from 2.2 to 2.5; depth goes from 2.5s to 3s",
+        "slash_factor goes from 2 to 2.5; depth goes from 2.5s to 3s",
         "shard 0, slot 100: accept (final: ",
         &format!("  key          {erin}, from height"),
         "validator 3: 1000000000",
@@ -114,7 +114,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
     assert_eq!(explained["holder"]["signing_key"], dave);
     assert_eq!(
         (&explained["lost"], &explained["bounds"]["factor"]),
-        (&1_000_000_000.into(), &2.2.into())
+        (&1_000_000_000.into(), &2.0.into())
     );
 
     // Offline, and with no way round a handover.

@@ -10,7 +10,7 @@ pub const BLOCK_LIFE_US: u64 = 50_000_000;
 pub const MAX_SHARDS: u16 = 1024;
 /// The longest height at which the promises hold beside faults.
 const SLOW_HEIGHT_US: u64 = 2_000_000;
-/// Below it, simulated noisy machines are slashed in a small network.
+/// Below it, a noisy machine's plain report can be slashed in a small network.
 const LEAST_SLASH_FACTOR: Factor = Factor(2000);
 const LEAST_SLASH_FACTOR_V3: Factor = Factor(1600);
 /// A tick of the coarsest scheduler.
@@ -90,7 +90,7 @@ impl Default for Rules {
             shards: 40,
             backers: 3,
             checkers: 30,
-            slash_factor: Factor(2200),
+            slash_factor: Factor(2000),
             back_limit_us: 1_000_000,
             check_limit_us: 12_000_000,
             overrun_us: 3_000_000,

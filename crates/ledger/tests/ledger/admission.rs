@@ -189,6 +189,6 @@ fn an_unfinished_report_must_refute_the_backers() {
     let (block, ..) = net.disputed(Class::Bad);
     let validator = net.unreported(block)[0];
     let stopped_at = |ms| report(validator, block, reading(Finding::Unfinished, ms));
-    assert_eq!(net.log_one(stopped_at(880)), Refusal::TooShallow.into());
-    assert_eq!(net.log_one(stopped_at(881)), Standing::Admissible);
+    assert_eq!(net.log_one(stopped_at(800)), Refusal::TooShallow.into());
+    assert_eq!(net.log_one(stopped_at(801)), Standing::Admissible);
 }

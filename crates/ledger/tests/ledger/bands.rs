@@ -28,14 +28,14 @@ fn a_guarded_report_counts_only_inside_a_fixed_band_and_is_never_an_offence() {
     let by = net.order(block)[29];
     assert_eq!(net.log_one(guarded(by, block, valid(400))), Refusal::NoBand.into());
     net.read_until_band(block, valid(400));
-    assert_eq!(net.open(block).band, short(269_637, 593_200));
+    assert_eq!(net.open(block).band, short(282_800, 565_600));
 
     let wild = Reading { ratio_ppm: 0, ..valid(400) };
-    for outside in [valid(269), valid(594), reading(Finding::Unfinished, 400), timeout(), wild] {
+    for outside in [valid(282), valid(566), reading(Finding::Unfinished, 400), timeout(), wild] {
         assert_eq!(net.log_one(guarded(by, block, outside)), Refusal::OutsideBand.into());
     }
-    assert_eq!(net.log_one(guarded(by, block, valid(593))), Standing::Admissible);
-    for second in [guarded(by, block, valid(270)), report(by, block, valid(270))] {
+    assert_eq!(net.log_one(guarded(by, block, valid(565))), Standing::Admissible);
+    for second in [guarded(by, block, valid(283)), report(by, block, valid(283))] {
         assert_eq!(net.log_one(second), Standing::Conflicting);
     }
     assert_eq!(net.ledger.offences().count(), 0);
@@ -71,11 +71,11 @@ fn a_lane_corrects_only_an_approvals_ratio_and_only_to_the_nearest_edge() {
 #[test]
 fn a_band_refutes_every_objection_if_it_can_hold_the_median_too_and_holds_only_approvals() {
     for (median_ms, band) in [
-        (20, short(67_410, 148_300)),
-        (1000, short(619_835, 1_363_636)),
-        (1363, short(619_835, 1_363_636)),
-        (1364, short(919_460, 2_022_812)),
-        (2900, short(1_363_637, 3_000_000)),
+        (20, short(70_700, 141_400)),
+        (1100, short(750_000, 1_499_999)),
+        (1499, short(750_000, 1_499_999)),
+        (1500, short(1_060_500, 2_121_000)),
+        (2900, short(1_500_000, 3_000_000)),
     ] {
         let mut net = Net::new(31, 3, 5);
         let (block, ..) = net.objected();

@@ -122,7 +122,7 @@ impl State {
     pub fn ends_term_before(&self, view: u64, longest_term: Duration) -> bool {
         let longest_us = longest_term.as_micros() as u64;
         let is_spent = self.header.time_us - self.term_began_us >= longest_us;
-        self.shares_term(view) && (is_spent || self.planner.awaits_skip_list(&self.ledger))
+        self.shares_term(view) && (is_spent || self.planner.wants_short_terms())
     }
 
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.

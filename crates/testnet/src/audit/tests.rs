@@ -143,8 +143,8 @@ fn p1_a_liar_within_the_factor_is_slashed() {
             }
         })
     };
-    assert_eq!(slash_at(454_546), [P1]);
-    assert_eq!(slash_at(454_545), []);
+    assert_eq!(slash_at(500_000), [P1]);
+    assert_eq!(slash_at(499_999), []);
 }
 
 #[test]
@@ -468,8 +468,8 @@ fn p6_guarded_reports_lie_in_one_band_even_if_none_is_slashed() {
         }
         Audit::of(&records).breach_count(P6)
     };
-    assert_eq!([660_000, 660_001].map(|us| strays((Finding::Valid, us), 300_000)), [0, 1]);
-    assert_eq!([220_000, 220_001].map(|us| strays((Finding::Valid, 1), us)), [0, 1]);
+    assert_eq!([600_000, 600_001].map(|us| strays((Finding::Valid, us), 300_000)), [0, 1]);
+    assert_eq!([200_000, 200_001].map(|us| strays((Finding::Valid, 1), us)), [0, 1]);
     assert_eq!([3_000_000, 3_000_001].map(|us| strays((Finding::Valid, us), 2_000_000)), [0, 1]);
     assert_eq!(strays((Finding::Unfinished, 300_000), 300_000), 1);
 }

@@ -23,7 +23,7 @@ fn every_planned_change_is_made_and_the_promises_hold() {
     let factor_of =
         |verdict: &Verdict| CHANGES.rules_at(verdict.logged_us).slash_factor.thousandths();
     let ends = [CHANGES.verdicts.first(), CHANGES.verdicts.last()];
-    assert_eq!(ends.map(|verdict| factor_of(verdict.unwrap())), [2200, 2500]);
+    assert_eq!(ends.map(|verdict| factor_of(verdict.unwrap())), [2000, 2500]);
 }
 
 #[test]
