@@ -1,7 +1,7 @@
 //! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
 
 use crate::{door::Room, rescue::Rescue, round::Round, task::Priority};
-use lattice_ledger::Dispute;
+use lattice_ledger::{Class, Dispute};
 
 /// What one height's booking leaves for the next.
 #[derive(Clone, Debug, Default)]
@@ -19,7 +19,10 @@ impl Booking {
 
         book_the_urgent(&mut round, &by_turn);
         let mut crews = round.crews_in_order();
-        let ahead = self.disputes_ahead(&round, &crews);
+        // In a flood of bad blocks their classes alone fill the lanes, and verdicts come before slashes.
+        let is_flood = self.are_seats_behind(&round) && is_storm_coming(&round);
+        crews.retain(|&block| !is_flood || round.blocks[block].dispute().is_some());
+        let ahead = self.disputes_ahead(&round, &crews, is_flood);
         ahead.iter().for_each(|&block| _ = round.staff(block, Priority::Seated));
 
         let rescued = self.rescue.choose(&round, self.room.are_lanes_full);
@@ -51,22 +54,35 @@ impl Booking {
         round.forecast.note_load(round.hoped());
     }
 
+    fn are_seats_behind(&self, round: &Round) -> bool {
+        let is_old = |logged_us| round.ledger.now_us() >= logged_us + round.settings.old_seats_us;
+        self.room.are_lanes_full
+            || round.blocks.iter().any(|open| open.dispute().is_none() && is_old(open.logged_us))
+    }
+
     /// W5: overdue disputes go before the seats. While those are behind, they get only a loan and a
     /// share of the time, or objectors could make every block late.
-    fn disputes_ahead(&mut self, round: &Round, crews: &[usize]) -> Vec<usize> {
+    fn disputes_ahead(&mut self, round: &Round, crews: &[usize], is_flood: bool) -> Vec<usize> {
         let (settings, step_us) = (round.settings, round.forecast.last_step_us);
-        let is_old = |logged_us| round.ledger.now_us() >= logged_us + settings.old_seats_us;
-        let are_seats_behind = self.room.are_lanes_full
-            || round.blocks.iter().any(|open| open.dispute().is_none() && is_old(open.logged_us));
+        let are_seats_behind = self.are_seats_behind(round);
         self.borrowed_us = self.borrowed_us.saturating_sub(settings.disputes_share.of(step_us));
         let may_go_ahead = !are_seats_behind || self.borrowed_us < settings.loan_us;
-        let borrows =
-            |block| may_go_ahead && (round.is_overdue(block) || round.is_nearly_done(block));
+        let borrows = |block: usize| {
+            may_go_ahead
+                && !(is_flood && round.blocks[block].class == Some(Class::Bad))
+                && (round.is_overdue(block) || round.is_nearly_done(block))
+        };
         if are_seats_behind && crews.iter().any(|&block| borrows(block)) {
             self.borrowed_us += step_us;
         }
         crews.iter().copied().filter(|&block| borrows(block) || round.is_closing(block)).collect()
     }
+}
+
+/// Whether the disputes make a storm, with the blocks that will be disputed once they have a class.
+fn is_storm_coming(round: &Round) -> bool {
+    let coming = round.plans.iter().filter(|plan| plan.looks_bad).count();
+    round.forecast.for_each_lane(round.disputes + coming) > round.settings.few_disputes_max
 }
 
 /// The few runs that a verdict could otherwise wait for until it is too late.
@@ -86,9 +102,7 @@ fn book_the_urgent(round: &mut Round, by_turn: &[usize]) {
     let (settings, now_us) = (round.settings, round.ledger.now_us());
     let old_us = settings.stalled_after_us.max(settings.last_heights * round.forecast.step_us);
     let is_old = |(_, it): (_, Dispute)| it.quorum_us.is_none() && now_us >= it.opened_us + old_us;
-    if round.forecast.for_each_lane(round.disputes + bad.len()) <= settings.few_disputes_max
-        && !round.ledger.disputes().any(is_old)
-    {
+    if !is_storm_coming(round) && !round.ledger.disputes().any(is_old) {
         bad.into_iter().for_each(|block| round.hasten_class(block));
     }
 }

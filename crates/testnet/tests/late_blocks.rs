@@ -30,19 +30,9 @@ fn a_minutes_backlog(seed: u64) -> Records {
     simulate(Plan::new(scenario), slow_heights())
 }
 
-/// About one seed in four is late, and any change to the lanes makes them other ones.
 #[test]
-#[should_panic(expected = "blocks missed their minute")]
-fn known_issue_a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
+fn a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds() {
     (33..73).for_each(|seed| assert_in_time(&a_minutes_backlog(seed)));
-}
-
-#[test]
-fn on_most_seeds_a_minutes_backlog_keeps_its_minute_there() {
-    let summaries = Vec::from_iter((33..40).map(|seed| Summary::of(&a_minutes_backlog(seed))));
-    let waits_s = Vec::from_iter(summaries.iter().map(|it| it.longest_wait_s));
-    assert!(summaries.iter().flat_map(|it| it.promises.broken()).all(|it| it == Promise::P5));
-    assert!(summaries.iter().filter(|it| it.promises_held).count() >= 4, "{waits_s:?}");
 }
 
 /// A third logs no honest answers when it leads, and says that it cannot run any block.

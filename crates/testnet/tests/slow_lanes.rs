@@ -26,8 +26,5 @@ fn lanes_that_get_a_third_of_a_core_draw_few_more_runs() {
 
 #[test]
 fn nor_do_answers_that_all_take_a_second_to_reach_the_log() {
-    assert_few_runs(
-        "groups.all.count = 300\n\
-        event = [{ at = '0s', kind = 'lag', group = 'all', delay = '1s' }]",
-    );
+    assert_few_runs("event = [{ at = '0s', kind = 'lag', group = 'all', delay = '1s' }]");
 }
