@@ -26,11 +26,14 @@ impl Terms {
         lateness: &Lateness,
     ) {
         self.owed_heights = self.owed_heights.saturating_sub(1);
+        // A change of leader costs the log a round of votes.
+        let has_log_room =
+            !lateness.is_log_full && forecast.step_us <= settings.short_terms_height_us;
         self.are_short = self.owed_heights
             < settings.short_terms_max * settings.heights_a_short_term
             && forecast.full_percent > settings.short_terms_from.of(100)
-            // A change of leader costs the log a round of votes.
-&& !lateness.is_log_full && do_new_orders_lack(ledger, lateness);
+            && has_log_room
+            && do_new_orders_lack(ledger, lateness);
         self.owed_heights += if self.are_short { settings.heights_a_short_term } else { 0 };
     }
 }

@@ -224,20 +224,27 @@ fn a_third_of_the_checkers_can_neither_prevent_nor_cause_a_head_start() {
 
 #[test]
 fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_are() {
-    let mut net = net();
-    let block = net.act(quick);
-    let unreported = net.net.unreported(block);
-    let (missing, reporters) = unreported.split_at(usize::from(VALIDATORS) / 3 + 1);
-    net.report(reporters, block, valid(300));
-    // After a restart it has seen no one answer, and so blames no one for silence.
-    net.planner = <_>::default();
-    net.planner.settings.grace = Span::percent(10_000);
-    let is_asked = |net: &Planned, id| net.duty(id, block).is_some_and(|it| it.priority <= Spare);
-    let asked = [5, 6].map(|heights| {
-        (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
-        missing.iter().filter(|&&id| is_asked(&net, id)).count()
-    });
-    assert!(asked[0] < missing.len() / 2 && asked[1] == missing.len(), "{asked:?}");
+    // With the usual grace, others are booked for the overdue sooner still.
+    for has_long_grace in [false, true] {
+        let mut net = net();
+        let block = net.act(quick);
+        let unreported = net.net.unreported(block);
+        let (missing, reporters) = unreported.split_at(usize::from(VALIDATORS) / 3 + 1);
+        net.report(reporters, block, valid(300));
+        // After a restart it has seen no one answer, and so blames no one for silence.
+        net.planner = <_>::default();
+        if has_long_grace {
+            net.planner.settings.grace = Span::percent(10_000);
+        }
+        let is_asked =
+            |net: &Planned, id| net.duty(id, block).is_some_and(|it| it.priority <= Spare);
+        let asked = [5, 6].map(|heights| {
+            (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
+            missing.iter().filter(|&&id| is_asked(&net, id)).count()
+        });
+        assert!(asked[0] < missing.len() / 2 || !has_long_grace, "{asked:?}");
+        assert_eq!(asked[1], missing.len());
+    }
 }
 
 #[test]
