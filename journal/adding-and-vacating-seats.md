@@ -62,7 +62,7 @@ A hold used to put off a vacating like any other motion. In fault seed 40000142 
 | The new set, with a new order | Votes are public by then, so liars get a second try at the sample. After a growth by half, the dispute would wait for newcomers who are still catching up |
 | Hold the handover until no block is open | The door would shut for up to a minute, and one objector could keep it shut |
 | Log new blocks without the leavers, and hand over once the older ones have closed | No handover would tell a verifier which blocks those are |
-| The set of its logging, with leavers counted as missing | Built first, and dropped. Its code is in [a patch](adding-and-vacating-seats-missing.patch) |
+| The set of its logging, with leavers counted as missing | Built first, and dropped. Its code is in [a patch](adding-and-vacating-seats-missing.patch) against commit d437817d |
 | The set of its logging, less the leavers who have not reported | Chosen |
 
 The fourth held a handover back while any open block needed the leavers for its quorum, and packed only `f ÷ 2` leavers into one. It passed the property test, which asked only whether enough seats remained.
