@@ -33,3 +33,7 @@ Whether a quorum was up depends on the set, and handovers carry log time, which 
 | `growth` | Simulated, 10 seeds | 6.9 s | Held |
 | `growth`, on noisy machines and lines of 100 Mbit/s and 100 ms | Simulated, 6 seeds | 6.4 s | Held |
 | `growth`, as far as 750 | Real, on 32 cores | 11.2 s | Held |
+| `growth`, after that mend | Real, on 32 cores | 13.7 s | Held |
+
+In the last run 90 seats came after 93 s and the other 210 after 121 s, and all 900 were in step by 145 s. All 14 bad blocks were punished.
+Seven times, a node that was killed at a handover logged its index of handovers as damaged, and recovered.
