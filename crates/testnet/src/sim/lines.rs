@@ -28,7 +28,7 @@ use lattice_ordering::{
     Shape,
     timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE},
 };
-use lattice_protocol::{Entry, Signers, ValidatorId};
+use lattice_protocol::{Entry, Signers, ValidatorId, VoteKind};
 use patience::Patience;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -134,6 +134,7 @@ impl Lines {
         let mut votes = Collection::new(
             wires,
             leader,
+            VoteKind::Notarize,
             &self.spares.resting_in(self.view, self.patience.round_trip_us(), wires),
         );
         spread.send_to_all(wires, &self.signers, now_us);
@@ -194,7 +195,7 @@ impl Lines {
         let ready_us = |it| self.wires.is_up(it).then(|| self.opened_us[usize::from(it)]);
         let ready_us = Vec::from_iter(self.wires.everyone().map(ready_us));
         let resting = self.spares.resting_in(self.view, self.patience.round_trip_us(), &self.wires);
-        let mut votes = Collection::new(&self.wires, leader, &resting);
+        let mut votes = Collection::new(&self.wires, leader, VoteKind::Finalize, &resting);
         votes.vote(&mut self.wires, &ready_us);
         let until_us = notarized_us + micros(PRODDING_LASTS) + 8 * self.patience.answer_us();
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});

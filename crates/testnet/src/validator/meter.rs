@@ -118,9 +118,12 @@ impl TrafficMeter {
 fn bytes_count(message: &Message) -> Count {
     match message {
         Message::Ordering(Ordering::Proposal { .. } | Ordering::Piece(_)) => Count::ProposalBytes,
-        Message::Ordering(Ordering::Vote(_) | Ordering::Quorum(_) | Ordering::Prod { .. }) => {
-            Count::VoteBytes
-        }
+        Message::Ordering(
+            Ordering::Vote(_)
+            | Ordering::Quorum(_)
+            | Ordering::Relay { .. }
+            | Ordering::Prod { .. },
+        ) => Count::VoteBytes,
         Message::Entries(_) | Message::Waiting(_) => Count::EntryBytes,
         _ => Count::OtherBytes,
     }
@@ -166,6 +169,9 @@ impl<L, C: Clock> MeteredTap<L, C> {
                 if vote.ballot.kind == VoteKind::Notarize && self.notes(vote.ballot.view) =>
             {
                 note(vote.ballot.view, Step::Voted);
+            }
+            (Message::Ordering(Ordering::Relay { quorum, .. }), _) => {
+                note(quorum.ballot.view, Step::Finalized)
             }
             (Message::Ordering(Ordering::Quorum(quorum)), _)
                 if 2 * to.len() > self.validators.into() =>

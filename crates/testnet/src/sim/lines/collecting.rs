@@ -8,9 +8,17 @@ use super::{
 use crate::sim::micros;
 use lattice_link::timers::TICK;
 use lattice_ordering::{MOST_COPIES, timers::PROD_EVERY};
-use lattice_protocol::{Signers, ValidatorId};
-use rand::RngExt;
+use lattice_protocol::{Signers, ValidatorId, VoteKind};
+use rand::{RngExt, seq::IndexedRandom};
 use std::ops::Range;
+
+/// As on nodes, a finalization for more peers goes through relays.
+const MOST_SENT_DIRECTLY: usize = 256;
+/// Likewise, prods wait for some ticks while so many votes come in each.
+const FLOWING_VOTES: usize = 8;
+const MOST_TICKS_OF_FLOW: usize = 5;
+/// Where nothing is lost, only so few peers get copies of a prod.
+const FEW_SILENT: usize = 64;
 
 /// A round of votes that made a certificate.
 pub(super) struct Certified {
@@ -21,6 +29,7 @@ pub(super) struct Certified {
 
 pub(super) struct Collection {
     collector: ValidatorId,
+    kind: VoteKind,
     /// By validator: when it cast its vote, and when the collector has that.
     pub cast_us: Vec<Option<u64>>,
     heard_us: Vec<Option<u64>>,
@@ -32,11 +41,12 @@ pub(super) struct Collection {
 }
 
 impl Collection {
-    pub fn new(wires: &Wires, collector: ValidatorId, resting: &Signers) -> Self {
+    pub fn new(wires: &Wires, collector: ValidatorId, kind: VoteKind, resting: &Signers) -> Self {
         let none = vec![None; wires.everyone().len()];
         let is_willing = |voter| voter == collector || !resting.contains(voter);
         Self {
             collector,
+            kind,
             cast_us: none.clone(),
             heard_us: none.clone(),
             ready_us: none,
@@ -76,8 +86,8 @@ impl Collection {
         mut help: impl FnMut(&mut Wires, &mut Self, Vec<(ValidatorId, u64)>, u64),
     ) -> Option<Certified> {
         let pause_us = micros(PROD_EVERY).max(wires.usual_round_trip_us(self.collector) / 2);
-        let first_us = span_us.start + pause_us + wires.rng.random_range(0..micros(TICK));
-        let mut now_us = first_us;
+        let mut now_us = span_us.start + pause_us + wires.rng.random_range(0..micros(TICK));
+        let mut ticks_of_flow = 0;
         loop {
             if let Some(at_us) = self.quorum_us(wires).filter(|&it| it <= now_us.min(span_us.end)) {
                 return Some(Certified { at_us, known_us: self.announce(wires, at_us) });
@@ -85,8 +95,11 @@ impl Collection {
             if now_us >= span_us.end {
                 return None;
             }
-            let unready =
-                self.prod(wires, if now_us == first_us { 1 } else { MOST_COPIES }, now_us);
+            if ticks_of_flow < MOST_TICKS_OF_FLOW && self.is_flowing(wires, now_us) {
+                (ticks_of_flow, now_us) = (ticks_of_flow + 1, now_us + micros(TICK));
+                continue;
+            }
+            let unready = self.prod(wires, if self.has_prodded { MOST_COPIES } else { 1 }, now_us);
             now_us += pause_us.next_multiple_of(micros(TICK));
             help(wires, self, unready, now_us);
         }
@@ -96,6 +109,12 @@ impl Collection {
     pub fn quorum_us(&self, wires: &Wires) -> Option<u64> {
         let mut heard_us = Vec::from_iter(self.heard_us.iter().flatten().copied());
         Some(nth_soonest(&mut heard_us, (2 * wires.seated().len()).div_ceil(3))? + CERTIFICATE_US)
+    }
+
+    fn is_flowing(&self, wires: &Wires, now_us: u64) -> bool {
+        let tick_us = now_us.saturating_sub(micros(TICK))..now_us;
+        let new = self.heard_us.iter().flatten().filter(|heard_us| tick_us.contains(heard_us));
+        wires.loss(self.collector) == 0.0 && new.count() >= FLOWING_VOTES
     }
 
     fn has_heard(&self, voter: ValidatorId, now_us: u64) -> bool {
@@ -111,7 +130,8 @@ impl Collection {
         let mut silent = wires.seated();
         silent.retain(|&it| !self.has_heard(it, now_us));
         // While most are silent they are more likely busy, and each gets one prod.
-        let is_few = 3 * silent.len() <= 2 * wires.seated().len();
+        let is_few = 3 * silent.len() <= 2 * wires.seated().len()
+            && (wires.loss(self.collector) > 0.0 || silent.len() <= FEW_SILENT);
         let mut unready = Vec::new();
         self.has_prodded = true;
         for voter in silent.repeat(if is_few { copies } else { 1 }) {
@@ -135,10 +155,26 @@ impl Collection {
     fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
-        let known_us = wires.everyone().map(|to| {
-            let arrives_us = wires.send(self.collector, to, bytes, now_us)?;
+        let everyone = wires.everyone();
+        let is_relayed = self.kind == VoteKind::Finalize && everyone.len() > MOST_SENT_DIRECTLY + 1;
+        let width = if is_relayed { everyone.len().isqrt() + 1 } else { 0 };
+        let relays =
+            Vec::from_iter(self.voters(wires, now_us).sample(&mut wires.rng, width).copied());
+        let mut pass = |from, to, at_us: Option<u64>| {
+            let arrives_us = wires.send(from, to, bytes, at_us?)?;
             Some(wires.work(to, arrives_us, CERTIFICATE_US))
-        });
-        known_us.collect()
+        };
+        let mut known_us = vec![None; everyone.len()];
+        for &relay in &relays {
+            known_us[usize::from(relay)] = pass(self.collector, relay, Some(now_us));
+        }
+        let mut turns = relays.iter().cycle();
+        for to in everyone.filter(|to| !relays.contains(to)) {
+            known_us[usize::from(to)] = match turns.next().filter(|_| to != self.collector) {
+                Some(&relay) => pass(relay, to, known_us[usize::from(relay)]),
+                None => pass(self.collector, to, Some(now_us)),
+            };
+        }
+        known_us
     }
 }

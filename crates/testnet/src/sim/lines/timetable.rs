@@ -1,4 +1,4 @@
-//! When an uplink is busy. A view is worked out message by message, and not in the order of time, so
+//! When an uplink or a core is busy. A view is worked out message by message, and not in the order of time, so
 //! a message may have to fit in before others.
 
 use std::ops::Range;
@@ -22,6 +22,19 @@ impl Timetable {
         end_us
     }
 
+    /// Like [`Self::book`], for a job that can be interrupted, and so uses every gap.
+    pub fn book_in_parts(&mut self, at_us: u64, length_us: u64) -> u64 {
+        let first = self.0.partition_point(|busy| busy.end < at_us);
+        let (mut merged, mut next) = (at_us..at_us + length_us, first);
+        while let Some(busy) = self.0.get(next).filter(|busy| busy.start < merged.end) {
+            merged = merged.start.min(busy.start)..merged.end + busy.end - busy.start.max(at_us);
+            next += 1;
+        }
+        let end_us = merged.end;
+        self.0.splice(first..next, [merged]);
+        end_us
+    }
+
     pub fn forget_before(&mut self, now_us: u64) {
         self.0.retain(|busy| busy.end >= now_us);
     }
@@ -37,5 +50,13 @@ mod tests {
         let messages = [(100, 10), (0, 10), (5, 10), (0, 90), (0, 80)];
         let left_us = messages.map(|(at_us, length_us)| uplink.book(at_us, length_us));
         assert_eq!(left_us, [110, 10, 20, 200, 100]);
+    }
+
+    #[test]
+    fn a_job_goes_on_in_the_gaps_between_others() {
+        let mut core = Timetable::default();
+        let jobs = [(10, 5), (30, 5), (100, 5), (0, 40), (20, 10), (55, 45)];
+        let done_us = jobs.map(|(at_us, length_us)| core.book_in_parts(at_us, length_us));
+        assert_eq!(done_us, [15, 35, 105, 50, 60, 110]);
     }
 }

@@ -71,6 +71,7 @@ impl Wires {
         if !self.is_up(validator) {
             return at_us + cpu_us;
         }
+        let cpu_us = self.cores.cost_us(cpu_us);
         self.meter.note_work(validator, cpu_us);
         self.cores.run(validator, at_us, cpu_us)
     }
@@ -160,7 +161,7 @@ impl Wires {
     fn note(&mut self, end: ValidatorId, way: fn(&mut Flow) -> &mut u64, bytes: usize, at_us: u64) {
         let header_bytes = datagrams(bytes) * PACKET_HEADER_BYTES;
         self.meter.note(end, way, (bytes_on_line(bytes) - header_bytes, header_bytes), at_us);
-        self.meter.note_work(end, handling_us(bytes));
+        self.work(end, at_us, handling_us(bytes));
     }
 
     fn lost_of(&mut self, from: ValidatorId, datagrams: usize) -> usize {
