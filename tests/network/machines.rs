@@ -65,12 +65,14 @@ fn a_wrong_executor_costs_no_stake_keeps_voting_and_says_why() {
 fn an_upgrade_on_the_memory_bound_workload_costs_no_stake() {
     let folder = tempfile::tempdir().unwrap();
     let upgrade = r#"until = "8s", kind = "hardware-change", factor = 0.6"#;
-    expect_no_stake_lost(start(folder.path(), r#"traffic.workload = "memory""#, upgrade));
+    let settings = "traffic.workload = 'memory'\nhardware.host_noise = true";
+    expect_no_stake_lost(start(folder.path(), settings, upgrade));
 }
 
 #[test]
 fn lanes_that_slow_each_other_on_the_memory_bound_workload_cost_no_stake() {
     let folder = tempfile::tempdir().unwrap();
-    let settings = "traffic.workload = 'memory'\nhardware = { lanes = 2, sibling_slowdown = 1.7 }";
+    let settings = "traffic.workload = 'memory'
+        hardware = { lanes = 2, sibling_slowdown = 1.7, host_noise = true }";
     expect_no_stake_lost(start(folder.path(), settings, r#"until = "15s", kind = "crash""#));
 }

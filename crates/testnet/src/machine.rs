@@ -46,7 +46,7 @@ pub struct Run<R> {
 
 impl<L: Load, C: Clock> Machine<L, C> {
     pub fn new(hardware: Hardware<C>, share: CpuShare) -> Self {
-        let (load, ballast) = (L::default(), Ballast::new(share));
+        let (load, ballast) = (L::default(), Ballast::new(share, hardware.host_noise));
         // The workload's own test block would take a slowed machine at a low share far too long.
         let steps = ballast::timed_steps::<L>(share.cpu_time(TEST_BLOCK / MEDIAN_STEPS));
         let salt = HexBytes([0; 32]);

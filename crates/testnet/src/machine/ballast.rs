@@ -3,7 +3,8 @@
 //! A lane with a whole core counts them, so its host's speed and noise show as on a real node. A lane
 //! with a share takes them until its CPU clock shows their price. It wakes on cold caches for each
 //! short slice, where counted steps would cost a block more than they cost a probe
-//! (`journal/cold-slices.md`).
+//! (`journal/cold-slices.md`). A scenario's `host_noise` has them counted all the same. That tests
+//! calibration against real noise, and is off by default because it falsifies the waits.
 
 use super::{Load, MEDIAN_STEPS};
 use lattice_execution::{CHUNKS, CpuShare, LocalError, probe_ns, thread_cpu_time};
@@ -20,8 +21,8 @@ const FINEST: Duration = Duration::from_nanos(250);
 /// went into reading clocks. At a small share that would be a fifth of a block.
 const LONGEST_GAP: Duration = Duration::from_micros(10);
 
-fn is_counted(share: CpuShare) -> bool {
-    share == CpuShare::FULL
+fn is_counted(share: CpuShare, host_noise: bool) -> bool {
+    host_noise || share == CpuShare::FULL
 }
 
 pub(super) fn timed_steps<L: Load>(cpu_time: Duration) -> u64 {
@@ -37,9 +38,9 @@ pub struct Sizing {
 }
 
 impl Sizing {
-    pub(super) fn of<L: Load>(share: CpuShare) -> Self {
+    pub(super) fn of<L: Load>(share: CpuShare, host_noise: bool) -> Self {
         let time = share.cpu_time(Duration::from_secs(1)) / MEDIAN_STEPS;
-        if !is_counted(share) {
+        if !is_counted(share, host_noise) {
             return Self { steps_per_s: timed_steps::<L>(time), probe_ns: PROBE.subsec_nanos() };
         }
         // One measurement gives both. Two could differ, and every estimate would be off by as much.
@@ -57,8 +58,12 @@ pub(super) struct Ballast<L: Load> {
 }
 
 impl<L: Load> Ballast<L> {
-    pub fn new(share: CpuShare) -> Self {
-        Self { run: L::Run::default(), is_counted: is_counted(share), end: Duration::ZERO }
+    pub fn new(share: CpuShare, host_noise: bool) -> Self {
+        Self {
+            run: L::Run::default(),
+            is_counted: is_counted(share, host_noise),
+            end: Duration::ZERO,
+        }
     }
 
     /// Does `work`, which returns its steps, and goes on until they have cost `times` as much.

@@ -51,10 +51,10 @@ pub(super) fn result<L: Load>(block: &Block) -> HexBytes<32> {
 }
 
 impl WorkloadName {
-    pub fn sizing(self, share: CpuShare) -> Sizing {
+    pub fn sizing(self, share: CpuShare, host_noise: bool) -> Sizing {
         match self {
-            Self::Chain => Sizing::of::<Workload>(share),
-            Self::Memory => Sizing::of::<Maze>(share),
+            Self::Chain => Sizing::of::<Workload>(share, host_noise),
+            Self::Memory => Sizing::of::<Maze>(share, host_noise),
         }
     }
 

@@ -83,7 +83,7 @@ impl Load for Chilly {
 fn seconds_of_a_block<L: Load>(share: CpuShare) -> [f64; 3] {
     let plan = plan("spread = 1, jitter = 0, affinity = 0, probe_bias = 0");
     let machine = Machine::<L, _>::new(Hardware::new(&plan, 0, || Duration::ZERO), share);
-    let Sizing { steps_per_s, probe_ns: reference_ns } = Sizing::of::<L>(share);
+    let Sizing { steps_per_s, probe_ns: reference_ns } = Sizing::of::<L>(share, false);
     let units = L::units_for(2 * steps_per_s, &SALT);
     let mut stopwatch = Stopwatch::new(machine, share);
     let block = Block { shard: 1, slot: 0, units, salt: SALT, result: SALT };

@@ -33,7 +33,7 @@ fn boot() -> std::io::Result<String> {
 
 impl Session {
     pub fn new(setup: Digest, share: CpuShare, scenario: &Scenario) -> Self {
-        let sizing = scenario.traffic.workload.sizing(share);
+        let sizing = scenario.traffic.workload.sizing(share, scenario.hardware.host_noise);
         Self {
             id: rand::random(),
             setup,
