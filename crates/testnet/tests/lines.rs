@@ -88,9 +88,9 @@ fn the_summary_tells_the_shards_that_flood_from_the_others() {
 #[test]
 fn nodes_that_share_a_core_vote_later_though_it_is_mostly_idle() {
     let scenario = Scenario::parse(&format!("{NETWORK}lines.round_trip = '100ms'")).unwrap();
-    let [own, shared] = [None, 3.try_into().ok()]
+    let [own, shared] = [None, 6.try_into().ok()]
         .map(|cores| kept(scenario.clone(), Timing { cores, ..Timing::default() }));
-    assert!(100.0 * shared.node_cpu_ms_per_s.unwrap().median < 3000.0 / 2.0, "{shared}");
+    assert!(100.0 * shared.node_cpu_ms_per_s.unwrap().median < 6000.0 / 2.0, "{shared}");
     let [own_ms, shared_ms] = [own, shared].map(|it| it.height_parts.unwrap().vote_ms);
     assert!(shared_ms > 4.0 * own_ms, "{own_ms} ms became {shared_ms}");
 }
