@@ -159,7 +159,11 @@ fn known_issue_a_silent_third_and_a_newcomer_on_slow_disks() {
         ],
         ..plan(6, 35506, faults)
     };
-    assert_not_late(&with_clocks(plan, &[996, 993, 999, 995, 1000, 1002]), "slow disks");
+    // Any one seed may be in time by luck.
+    let plan = with_clocks(plan, &[996, 993, 999, 995, 1000, 1002]);
+    for seed in plan.seed..plan.seed + 8 {
+        assert_not_late(&Plan { seed, ..plan.clone() }, "slow disks");
+    }
 }
 
 #[test]
