@@ -121,7 +121,7 @@ fn copies_and_versions_of_one_report_push_no_honest_one_out() {
 fn the_pace_follows_the_last_round_while_there_is_work() {
     let paces_ms = |Planned { net, planner }: &Planned| {
         let pace = |ms| planner.pace(&Pool::default(), &net.ledger, Duration::from_millis(ms));
-        [20, 220, 2000].map(|round_ms| pace(round_ms).as_millis())
+        [20, 275, 2000].map(|round_ms| pace(round_ms).as_millis())
     };
     for (validators, least_ms, idle_ms) in [(90, 250, 450), (900, 430, 600)] {
         let mut net = Planned::new(validators, 3, 30);
