@@ -6,6 +6,7 @@ use lattice_testnet::{
     sim::{Timing, simulate},
     summary::Summary,
 };
+use std::time::Duration;
 
 /// A margin takes 35 runs.
 #[track_caller]
@@ -15,7 +16,8 @@ fn assert_few_runs(settings: &str) {
         hardware.jitter = 0.12\n{settings}"
     );
     let plan = Plan::new(Scenario::parse(&text).unwrap());
-    let summary = Summary::of(&simulate(plan, Timing::default()));
+    let timing = Timing { height_interval: Some(Duration::from_millis(400)), ..Timing::default() };
+    let summary = Summary::of(&simulate(plan, timing));
     assert!(summary.promises_held && summary.executions_per_block < Some(45.0), "{summary}");
 }
 
