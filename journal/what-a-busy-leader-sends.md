@@ -9,7 +9,7 @@ I had every node write a line for each message and each of the link's controls, 
 
 A height needs five datagrams for each node: the proposal, two votes and two certificates. With tickets and entries that is about 13,000 a second for all. The network sent 115,000.
 
-| Thousands in the first 10 s of load | Before | Few checks of chatter | All changes |
+| Thousands in the first 10 s of load | Before | Most changes | All changes |
 |---|---|---|---|
 | Echoes | 525 | 91 | 31 |
 | Marks | 464 | 476 | 315 |
@@ -17,9 +17,9 @@ A height needs five datagrams for each node: the proposal, two votes and two cer
 | Questions and answers of soundings | 79 | 9 | 0 |
 | Prods | 14 | 9 | 4 |
 
-The last column is from `realistic`, so its prods do not compare. In its next 10 s there were none.
+The middle column lacks three of the changes below: the budget for broadcasts, reading the socket first, and relays. The last is from `realistic`, so its prods do not compare. In its next 10 s there were none.
 
-| Thousands in the 10 s after 180 nodes returned | Before | Few checks of chatter |
+| Thousands in the 10 s after 180 nodes returned | Before | Most changes |
 |---|---|---|
 | Echoes, direct and relayed | 980 | 205 |
 | Pings and calls | 370 | 99 |
