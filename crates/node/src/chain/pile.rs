@@ -21,8 +21,11 @@ pub struct Pile {
 }
 
 impl Pile {
+    /// A leader that has just come back holds few batches, and must still begin the era with an
+    /// empty one, since its voters may take no other.
     pub fn is_full(self) -> bool {
-        self.batches >= MOST_BATCHES && self.views >= STALLED_AFTER_VIEWS
+        (self.batches >= MOST_BATCHES || !self.has_batch_to_repeat)
+            && self.views >= STALLED_AFTER_VIEWS
     }
 
     pub fn needs_repeat(self) -> bool {
