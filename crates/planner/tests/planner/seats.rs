@@ -343,6 +343,6 @@ fn terms_are_short_while_full_lanes_wait_for_a_skip_list_but_not_for_ever() {
         (0..heights).filter(is_short).count()
     };
     assert_eq!(short_terms(0, 40), 0);
-    assert!(short_terms(25, 120) >= 25);
-    assert_eq!(short_terms(25, 80), 10);
+    assert!((40..46).contains(&short_terms(25, 120)));
+    assert_eq!(short_terms(25, 96), 4);
 }
