@@ -21,6 +21,7 @@ Of four, one is dead, and one loses its record just as a newcomer takes a third 
 But the newcomer had kept running. Its greeting shows that its key had never voted, and no disk can go back under a running process.
 Two things hid that. The nonce of a greeting followed from the key and the record's file, so an old greeting could be replayed to a new process. And no one greeted a newcomer again once it had arrived, and this one had restarted.
 The nonce is now random for each run, and greetings go on until the handover. The seed recovers in 32 s.
+That brought a bug, which a reviewer (a model that wrote none of the code) found: a newcomer that had arrived for one motion was told so for a second one too, and never signed it.
 
 ## Drawing it in the fault simulation
 
@@ -39,6 +40,7 @@ What the new seeds found:
 | 40000142 | Three of ten were vacated and a fourth replaced, at one handover | The ledger's limit on leavers |
 | 40000179 | `genesis --continue` gave up a final height. A node that stops just after a handover has that on its disk, and not the finalization in its journal. The bug was older than resizing | The anchor counts the last handover |
 | 40000103, 326 | The checks' own faults: an added seat's machine got no time to fetch the verdicts, and those who waited for a seat did not get the continued genesis file | Both are treated as a replaced operator's already were |
+| 40000001, 100 | Once the ledger refused a leaver's plain reports, a scripted lie silenced a seat that a bare quorum needed. That is over a third faulty | Such seats are given no scripted lies |
 
 ## Real nodes
 

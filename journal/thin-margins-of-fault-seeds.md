@@ -25,6 +25,20 @@ This alone took the seed from 72.8 to 63.5 s.
 
 A handover costs two syncs in a row, of the data folder and of the copy beside the record, and the era's first vote costs two more. We left those: one in the background would weaken rule T3.
 
+## The waits
+
+Data is now due sooner on slow heights. Ending the wait for a rescue sooner was declined: it would reject good blocks that a late honest lane saves.
+For a while, terms that ended early made things worse. Each nullified term costs a third sync, so seed 295's heights went from 3.9 to 5.9 s. Terms no longer end early on such heights.
+
+| Seed | Before | With early ends | After |
+|---|---|---|---|
+| 15000023 | 72.8 s | 54.2 s | 53.7 s |
+| 10000119 | 58.2 s | 64.1 s | 52.9 s |
+| 295 | 54.8 s | 66.3 s | 57.5 s |
+| 297 | 60.8 s | 68.9 s | 53.0 s |
+
+Many changes lie between the columns, and any change moves a seed by seconds either way. So only the sum is shown, and the margins are still thin.
+
 ## Outages in a row
 
 Seeds from 50,000,000 draw the soak's faults: all killed, over a third killed, or a split, for 0.2 to 25 s, soon after the last hold or inside it.
