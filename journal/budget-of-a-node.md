@@ -63,9 +63,21 @@ The host was 87% and 94% busy, which shows in the rows whose work did not change
 | No sync before a reading leaves | 1.3% | The profile | Dropped: a folder could then sign two readings of a block |
 
 **The pace was the first cause.** It was twice the time that a height took to be notarized. On a shared host that time is the CPU of 900 nodes, so every saving became more heights, and the host stayed two-thirds full.
-That is why halving the entries had saved only a tenth. It may also be why the cores rose from 19.1 to 20.5 with no change in the waits, but we did not bisect that. The link's own datagrams, then 42% of all bytes, are the other suspect.
+That is why halving the entries had saved only a tenth. Among 900 on Zen 3 the least pace saves little by itself, since heights already took as long. It keeps the other savings from being spent.
+We did not bisect the earlier rise from 19.1 to 20.5 cores. The link's own datagrams, then 42% of all bytes, are the suspect.
 
 **The stamp** is made anew at every vote. On ext4 without a journal, each new inode is chosen by a scan that passes over those deleted in the last seconds. All test validators' folders lay in one block group, so each scanned the others' stamps.
+
+## Together
+
+`lattice run realistic --duration 60s --cpu-share 0.01` on Zen 3, three alternating pairs on seeds 8301 to 8303. Cells are medians, with ranges. P1 to P7 held, and every bad block was punished.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s |
+|---|---|---|---|
+| `d5e4cc4b` | 21.3 (21.2–21.6) | 8.4 (7.6–11.3) | 5.9 (5.3–6.1) |
+| `05e82c25` | 17.5 (17.4–17.6) | 5.0 (4.9–5.1) | 3.1 (3.0–3.4) |
+
+The waits meet their goals, and **the CPU misses its goal by three-quarters.** A run has only five disputes. The second row also has the planner's and the link's changes, and two of the test network: the folders above, and lanes that no longer take 1.6 times their planned time.
 
 ## `cheap-storm` misses its goal
 

@@ -37,6 +37,7 @@ Liars can make everyone vote, by prodding or by voting as spares, which costs wh
 
 That is 5.8%. **I had expected 10 to 12%, and had said that I would delete them under 8%.** They stay because a core is still the second largest saving that we found, and the waits are no worse.
 In `cheap-storm` they gained nothing (22.9 and 22.8 cores, one pair). We infer that its rounds of 0.7 s draw prods, which end the rest.
+With a fifth of 300 processes crashed at peak load, two pairs gave p99s of 4.5 / 3.8 and 5.4 / 5.1 s when all voted, and 4.7 / 4.4 and 5.2 / 4.9 s with spares. Heights took 10 to 20 ms longer.
 
 Before that, 300 processes with the entries of 900 (`realistic` on three lanes), heights of 250 ms, one run each on a busy host. Ed25519 does the same work in both, and shows that the host was about as fast.
 
