@@ -60,6 +60,6 @@ One run each. The small ones shared a busy machine, and the large one had 32 cor
 | This release | 7 | 10, 1 | 6.8 s | 8.8 s |
 | 0.4.0 | 900 | 13, 1 | 24.0 s | 26.3 s |
 
-Further runs among seven gave at most 9.5 and 13.6 s from 0.4.0, and 15.1 s from this release.
+Further runs among seven gave at most 9.5, 13.6 and 15.4 s from 0.4.0, and 15.1 and 16.0 s from this release. In two of those five, no dispute was open at the very handover.
 In the first, the disputes waited for a lane that was paused and then killed. Every liar was slashed. On 900, the ready nodes stopped their children within a second of each other, and were up 2.4 s later.
 They then took 14 s to hear one another, as in any cold start, while sharing those cores. So the minute holds from 0.4.0, but the 15 s for later switches is not shown at that size.
