@@ -60,8 +60,8 @@ pub struct Load {
     pub script: Arc<Script>,
     backers: Backers,
     objectors: Objectors,
-    /// Healed seats outside the gang that are to be vacated. The log refuses a leaver's plain report,
-    /// so a scripted lie would silence one that a bare quorum needs, beside a third that is down.
+    /// The log refuses a leaver's plain report. So a scripted lie would silence these, and over a
+    /// third would be faulty.
     never_lying: Set,
     now: Arc<AtomicU64>,
     bands: Bands,
@@ -111,10 +111,7 @@ impl Load {
         // The last blocks meet exactly a quorum, of which the objector is one.
         let objectors = Objectors::one_a_block_on(LAST_SHARD);
         let (backers, now, bands) = Default::default();
-        let is_needed =
-            |seat| plan.healed.contains(&usize::from(seat)) && !plan.traffic.liars.contains(&seat);
-        let leaving = (0..plan.validators).filter(|&seat| plan.course.is_ever_vacated(seat));
-        let never_lying = leaving.filter(|&seat| is_needed(seat)).collect();
+        let never_lying = plan.needed_leavers();
         Self { script: Arc::new(script), backers, objectors, never_lying, now, bands }
     }
 

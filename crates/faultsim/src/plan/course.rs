@@ -136,6 +136,23 @@ impl Plan {
             && self.faults.iter().all(keeps_them_connected)
     }
 
+    /// The healed seats outside the gang that are to be vacated, if some set has no quorum without them.
+    pub(crate) fn needed_leavers(&self) -> Set {
+        let is_upright = |seat: &ValidatorId| {
+            self.healed.contains(&usize::from(*seat)) && !self.traffic.liars.contains(seat)
+        };
+        let upright = (0..self.validators).filter(is_upright);
+        let (leavers, stayers): (Set, Set) =
+            upright.partition(|&seat| self.course.is_ever_vacated(seat));
+        let hunted = |(at, fault): &(Millis, Fault)| match *fault {
+            Fault::Hunt { leaders, .. } if *at >= self.heal_at => leaders,
+            _ => 0,
+        };
+        let hunted: usize = self.faults.iter().map(hunted).sum();
+        let needs_them = |set: &Set| (set & &stayers).len() < quorum_in(set) + hunted;
+        if self.course.0.iter().any(needs_them) { leavers } else { Set::new() }
+    }
+
     fn healed_in(&self, set: &Set) -> Vec<usize> {
         set.iter().map(|&seat| seat.into()).filter(|it| self.healed.contains(it)).collect()
     }
