@@ -106,7 +106,7 @@ impl Load {
         });
         (0..)
             .zip(&plan.last_blocks)
-            .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind));
+            .for_each(|(slot, &(_, kind))| add_last(&mut script, slot, kind, plan.last_backers));
         script.blocks.sort_by_key(|block| (block.slot, block.shard));
         // The last blocks meet exactly a quorum, of which the objector is one.
         let objectors = Objectors::one_a_block_on(LAST_SHARD);
@@ -168,12 +168,12 @@ impl Load {
 
 /// Nobody knows yet when it will be sent. So it is due past the run's end, at a moment of its own,
 /// which only the event that tells its lies covers.
-fn add_last(script: &mut Script, slot: u32, kind: Kind) {
+fn add_last(script: &mut Script, slot: u32, kind: Kind, backers: Option<&str>) {
     let due = Duration::from_millis(FOR_GOOD) + Duration::from_secs(slot.into());
     let invalid = scenario::Kind::InvalidBlocks { per_minute: 0.0 };
     let slander = scenario::Kind::FalseInvalid { per_minute: 1.0, silent: false };
     let (truth, lie) = match kind {
-        Kind::Covered => (Truth::Invalid, Some((invalid, None))),
+        Kind::Covered => (Truth::Invalid, Some((invalid, backers))),
         Kind::Good => (Truth::Good, None),
         Kind::Bad => (Truth::Invalid, Some((invalid, Some("nobody")))),
         Kind::Slandered => (Truth::Good, Some((slander, Some("healed")))),

@@ -69,6 +69,8 @@ pub struct Plan {
     pub(crate) traffic: Traffic,
     /// Each is submitted so long after the last fault has struck.
     pub(crate) last_blocks: Vec<(Millis, Kind)>,
+    /// The scenario's group that vouches for the covered one of them. `None` for whoever is drawn.
+    pub(crate) last_backers: Option<&'static str>,
     /// Each with the time from which operators ask for it.
     pub(crate) reforms: Vec<(Millis, Reform)>,
     /// The seat that gets through in time after a disaster, if no history is given up.
@@ -263,8 +265,8 @@ const HUNTED_SIZES: [u16; 4] = [25, 46, 61, 66];
 impl Plan {
     pub fn new(seed: u64) -> Self {
         match seed {
-            _ if RESIZING_SEEDS.contains(&seed) => Self::resizing(seed),
-            _ if SERIES_SEEDS.contains(&seed) => Self::series(seed),
+            _ if RESIZING_SEEDS.contains(&seed) => Self::resizing(seed).with_one_gang(),
+            _ if SERIES_SEEDS.contains(&seed) => Self::series(seed).with_one_gang(),
             _ => Self::drawn(seed, None),
         }
     }
@@ -338,6 +340,7 @@ impl Plan {
             may_be_late: false,
             traffic: Traffic::default(),
             last_blocks: Kind::ALL.map(|kind| (0, kind)).into(),
+            last_backers: None,
             reforms: Vec::new(),
             sure_witness: None,
         }

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 /// From this seed on a gang always lies, and in readings, and the genesis file has today's version.
 pub const UNSTAKED_FROM_SEED: u64 = 30_000_000;
+const COVER_UP: &str = "'cover-up'";
 
 #[derive(Clone, Debug)]
 pub struct Traffic {
@@ -77,13 +78,21 @@ impl Plan {
         }
         if is_unstaked {
             let kind =
-                pick(rng, &["'cover-up'", "'misreport'\nfactor = 0.2", "'misreport'\nfactor = 5"]);
+                pick(rng, &[COVER_UP, "'misreport'\nfactor = 0.2", "'misreport'\nfactor = 5"]);
             scenario.push(format!("[[event]]\nat = '0s'\n{backers}unstaked = true\nkind = {kind}"));
             self.version = PROTOCOL_VERSION;
         }
         let lasts = if self.style == Style::SlowLog { 90_000 } else { 15_000 };
         let traffic = Traffic { scenario: scenario.join("\n"), liars, lasts };
         Self { traffic, ..self }
+    }
+
+    /// A gang that is up at the end may cover for every bad block. Other backers would make that
+    /// over a third who lie about one block.
+    pub(super) fn with_one_gang(self) -> Self {
+        let is_up = self.traffic.liars.iter().any(|&seat| self.healed.contains(&seat.into()));
+        let covers_up = is_up && self.traffic.scenario.contains(COVER_UP);
+        Self { last_backers: covers_up.then_some("liars"), ..self }
     }
 
     /// The silent and the hunted together must leave a quorum to answer.
