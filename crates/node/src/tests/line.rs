@@ -131,3 +131,12 @@ fn no_block_of_an_overtaken_backlog_is_lost_whatever_the_gaps_between_its_slots(
 fn nor_of_one_that_is_far_longer_than_a_nodes_line() {
     assert_eq!(lost_after_an_outage(3000, |nth| 2 * nth), 0);
 }
+
+/// A node takes blocks by the newest committee that it knows, and its ledger may be an era behind.
+#[test]
+fn a_block_of_a_shard_that_the_ledger_has_yet_to_add_is_not_told_of() {
+    let (mut line, now, behind) = (Line::default(), Instant::now(), ledger(1, &[]));
+    let Entry::Block(early) = block(behind.rules().shards, 1, 1) else { unreachable!() };
+    line.join(early, &behind, now);
+    assert_eq!(told(&mut line, 1, &behind, now + 30 * SECOND), []);
+}
