@@ -89,4 +89,4 @@ Many were measured on `large-*` cut to a minute or to 307 validators, and on few
 - **A third that claims lanes which it lacks** still delays the first disputes of a storm.
 - **On machines, `large-calm` missed the minute** ([the run](the-target-on-machines.md)). A run there took 2.4 s where 1.5 s was planned, and the median validator had 7.5 of its ten lanes busy. So blocks waited for lanes: about 12 s, after 3 s at the door.
   The planner made that worse, with 61 to 68 runs a block. Its forecast trusts ratios, and never learns that everyone is slower. Lateness forgives a delay that is common, but hedges and the price of a run do not.
-  That loop is open. The next thing to try is to scale the forecast by the measured time from a seat to its answer.
+  [That loop has since been closed](slow-lanes.md).

@@ -36,3 +36,7 @@ Answers that all take a second to reach the log drew 70 runs a block, and now dr
 
 - On machines with whole cores the stretch wanders up to 1.16, probably since waits for a lane are forecast only roughly. So one under 1.25 counts as none. That also keeps the plans of restarted nodes equal to the others'.
 - I did not try a cap on hedges. It would leave the door and the crews with a false forecast.
+
+## On real processes
+
+150 validators with a share of 0.4 ran for a minute on one busy host, once with each planner. A block took 86 runs and 66 entries before, and 46 and 41 after. The p99s were 14.6 / 12.2 and 13.8 / 11.2 s. The two builds also differ in the node's code.
