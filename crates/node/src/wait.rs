@@ -40,7 +40,9 @@ impl Wait {
         if all < rules.quorum() {
             return Self::Quorum { answered: all as u64, needed: rules.quorum() as u64 };
         }
-        let (needed, silent) = (Answers::intact_needed(rules), usize::from(rules.validators) - all);
+        // A node whose seat was vacated while it joined keeps the answers of the larger set.
+        let silent = usize::from(rules.validators).saturating_sub(all);
+        let needed = Answers::intact_needed(rules);
         Self::Intact { intact: intact as u64, needed: needed as u64, silent: silent as u64 }
     }
 }
@@ -153,6 +155,13 @@ impl Standstill {
     pub fn final_age(&self, now: Instant) -> Duration {
         now - self.finalized.1
     }
+}
+
+#[test]
+fn a_leaver_may_have_had_more_answers_than_there_are_seats_now() {
+    let shrunk = Rules { validators: 5, ..Rules::default() };
+    let wait = Wait::to_join(Answers { all: 7, intact: 1 }, &shrunk);
+    assert_eq!(wait, Wait::Intact { intact: 1, needed: 2, silent: 0 });
 }
 
 #[test]
