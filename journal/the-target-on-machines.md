@@ -75,3 +75,25 @@ A quiet 32-core host is 73% busy with 900 validators at a ninth of that rate, an
 
 Last time a validator cost 62 ms/s, and 47 ms/s were unexplained. With 25 for its lanes at a share of 0.005, that is 137 cores in the calm. All of a host's validators work at the same moment, so hosts should be under half busy.
 Small hosts give each tunnel less to do. We take 114 of three cores, with nine validators each.
+
+### Answer
+
+The network carried 57 blocks a second in all four, with seed 9002. P1 to P7 held, and all 154 bad blocks were punished. Waits are p99s in seconds.
+
+| Scenario | Load | Hosts busy | Height | Disputed | Undisputed | Goals |
+|---|---|---|---|---|---|---|
+| `large-calm` | 100 s | 29% | 0.53 | 9.8 | **6.1** | 12, 6 |
+| `large-storm` | 100 s | 35% | 0.44 | 11.5 | 6.6 | 16, 8 |
+| `large-peak` | 180 s | 41% | 0.57 | **32.0** | **17.0** | 30, 12 |
+| `large-site-cut` | 160 s | 36% | 0.51 | 23.2 | **13.8** | 30, 12 |
+
+Three things had changed since the first run, and we cannot say what each gave: the hosts had room, the lanes kept their speed, and nodes had stopped sounding lines that were fast enough.
+The summary's new breakdown had shown the last on 200 nodes, where 12% of all bytes were the link's own. In the calm, uplinks now dropped 2,500 datagrams in place of 3.6 million.
+
+In the calm, 288 ms of each height were the leader's pause. At the peak only one term failed, but heights took 0.7 to 0.8 s throughout the outage, and the median block waited 12 s for 40 s on end.
+The simulator gives 32.7 and 15.6 s once it is told those heights. Lane time and executions were within 4% of its own.
+
+## The third question
+
+Leaders now pause less after a round that distance has made long, and the default slashing factor has changed. Does the released code meet the goals that were missed, over each scenario's whole three minutes and on a new seed?
+And what are the waits of `realistic` where 900 validators are not short of cores? Hosts had room, so we take 103, with ten validators each.
