@@ -60,7 +60,7 @@ The simulator comes close to the run on unlimited uplinks once it is given these
 | Both, with 2.0 for 1.63 as a guess at the waits for a core | 13 / 21 | 24 / 37 |
 | *The real run* | 15 / 22 | 26 / 38 |
 
-## What is open
+## What was open then
 
 The question is not answered: the target has not been shown on real machines. Our estimate of the cores was too low.
 The next run should use `workload = "chain"`, or size `memory` blocks as lanes run them, on about twice the cores. If heights stay long then, the fault is the nodes'.
@@ -90,6 +90,9 @@ The network carried 57 blocks a second in all four, with seed 9002. P1 to P7 hel
 Three things had changed since the first run, and we cannot say what each gave: the hosts had room, the lanes kept their speed, and nodes had stopped sounding lines that were fast enough.
 The summary's new breakdown had shown the last on 200 nodes, where 12% of all bytes were the link's own. In the calm, uplinks now dropped 2,500 datagrams in place of 3.6 million.
 
+Our suspicion of the tunnel was probably wrong: it used only 6 to 13% of a core. On the one host that we looked at, the hypervisor took 10% of all cores' time, so stolen time is the likelier part of the unexplained core.
+The harness itself was cheap. On 200 nodes the supervisor and client used 6% of one core, and the emulated socket's own code under 1% of a node's CPU. So we cut nothing there.
+
 In the calm, 288 ms of each height were the leader's pause. At the peak only one term failed, but heights took 0.7 to 0.8 s throughout the outage, and the median block waited 12 s for 40 s on end.
 The simulator gives 32.7 and 15.6 s once it is told those heights. Lane time and executions were within 4% of its own.
 
@@ -97,3 +100,37 @@ The simulator gives 32.7 and 15.6 s once it is told those heights. Lane time and
 
 Leaders now pause less after a round that distance has made long, and the default slashing factor has changed. Does the released code meet the goals that were missed, over each scenario's whole three minutes and on a new seed?
 And what are the waits of `realistic` where 900 validators are not short of cores? Hosts had room, so we take 103, with ten validators each.
+
+### Answer: no
+
+P1 to P7 held in all five runs, with seed 9003, and the rate was carried. But only the calm's disputed goal was met. [The docs](../docs/scale.md) have the other figures.
+
+| Scenario, in the order run | Median and busiest host | Height | Disputed | Undisputed |
+|---|---|---|---|---|
+| `large-calm` | 37%, 77% | 0.52 | 10.9 | **6.5** |
+| `large-peak` | 50%, 87% | 0.67 | **52.7** | **19.7** |
+| `realistic` | 13%, 39% | 0.41 | 5.6 | 2.9 |
+| `large-site-cut` | 51%, 94% | 0.71 | **49.5** | **19.4** |
+| `large-storm` | 46%, 93% | 0.57 | **21.6** | **13.2** |
+
+At the peak, two runaway blocks were rejected with no one slashed: one with 672 reports of the 682 needed, and one as inconclusive. In the calm, the pause fell by 43 ms, and the other parts grew by 40.
+
+**Taking fewer hosts was a mistake.** It saved a tenth of the cores, and spoiled the comparison: hosts, build, seed and length now all differ. We had judged the room by the median host's mean load.
+These figures are from `large-peak` before its crash, for the median host and the one at the 90th percentile:
+
+| | A loop's CPU, ms/s | Its wait for a core, ms/s | Lines overdue, ms |
+|---|---|---|---|
+| 114 hosts | 54, 63 | 30, 51 | 3, 5 |
+| 103 hosts | 64, 82 | 59, 132 | 7, 15 |
+
+Some of the 103 lacked instruction sets that all of the 114 had, so they were probably older. In the last two runs, hosts dropped 44,000 and 22,000 datagrams, where the 114 dropped none.
+That points to the hosts, but does not exclude a regression. Length matters too: the storm's undisputed p99 was 7.2, 12.3 and 14.2 s in its three minutes, and the earlier run had ended after 100 s.
+The simulator shows no such rise, and we did not trace it.
+
+Whatever slowed the heights, both runs show how little slack there is in an outage. A mean height that was a sixth longer came with a disputed p99 that was two-thirds longer.
+
+## What is open now
+
+- The same build and seed on at least 130 such hosts would tell the hosts from the code.
+- A validator's emulated line runs on its node's loop, so a busy loop delays datagrams that a real line would already be carrying. That cost 3 to 23 ms a hop. A thread of its own would end most of that, for more wake-ups.
+- Nodes that serve history to wiped peers sent up to 58 Mbit in a second.
