@@ -40,7 +40,23 @@ What the new seeds found:
 | 40000142 | Three of ten were vacated and a fourth replaced, at one handover | The ledger's limit on leavers |
 | 40000179 | `genesis --continue` gave up a final height. A node that stops just after a handover has that on its disk, and not the finalization in its journal. The bug was older than resizing | The anchor counts the last handover |
 | 40000103, 326 | The checks' own faults: an added seat's machine got no time to fetch the verdicts, and those who waited for a seat did not get the continued genesis file | Both are treated as a replaced operator's already were |
-| 40000001, 100 | Once the ledger refused a leaver's plain reports, a scripted lie silenced a seat that a bare quorum needed. That is over a third faulty | Such seats are given no scripted lies |
+| 40000001, 100 | Once the ledger refused a leaver's plain reports, a scripted lie silenced a seat that a bare quorum needed. That is over a third faulty | Leavers are given no scripted lies where a quorum needs them |
+
+### 2,000 new seeds
+
+Of seeds 40002000 to 40003999, 1,992 passed. None forked or gave a wrong verdict. They made 3,349 handovers that changed the size, though 281 runs ended before their first.
+In 158 the faults left no honest seat with the history, and the network rightly waited. The checks do not demand progress where only a leaver holds it.
+
+| Seeds | What happened | Outcome |
+|---|---|---|
+| 40002047, 3816 | A node crashed. It had the handover that added a shard, its ledger had not, and a client sent that shard's block | Mended |
+| 40002732, 3312, 3782 | A node crashed. It learnt that its seat was vacated while it was joining, with more answers than the new set has seats | Mended |
+| 40002120 | Late, at 60.1 s: [an era ended in a hold](an-era-that-ends-in-a-hold.md) | A known issue |
+| 40002599, 3239 | Late, at 60.1 and 65.4 s, on slow heights. One had 29 s of backlog, and one waited for a rescue beside a silent seat | Open |
+
+The five crashes pass with their mends. We did not run the other 1,995 again.
+
+One seed of the outages in a row, 50000001, accepted an invalid block. Four of its seven validators had lied for it: two scripted backers, and a gang that is usually down by then. There the gang itself now backs that block.
 
 ## Real nodes
 
