@@ -79,6 +79,13 @@ We did not bisect the earlier rise from 19.1 to 20.5 cores. The link's own datag
 
 The waits meet their goals, and **the CPU misses its goal by three-quarters.** A run has only five disputes. The second row also has the planner's and the link's changes, and two of the test network: the folders above, and lanes that no longer take 1.6 times their planned time.
 
+Over 120 s, on seeds 8401 to 8403, the undisputed wait misses its goal too. Both rows have the same test network. The first pair was short of CPU for other tenants, and gave the upper end of each wait.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s |
+|---|---|---|---|
+| 0.4.0 | 20.6 (19.9–21.1) | 11.6 (8.5–27.7) | 5.8 (5.6–22.4) |
+| `91c5bcec` | 16.8 (16.8–17.7) | 6.6 (5.3–7.2) | 3.9 (3.2–4.1) |
+
 ## `cheap-storm` misses its goal
 
 With its events moved to the first 55 s, it took 22.8 protocol cores and 5.0 for lanes on Zen 3, with heights of 1.0 s and p99s of 28 and 18 s (one run; the goal is 10 and 6). The simulator gives 7.0 and 3.2 s.
