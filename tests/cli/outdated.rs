@@ -10,7 +10,7 @@ use lattice_api::{
     wire::{ErrorCode, Health},
 };
 use lattice_link::{Link, MESSAGES_VERSION, Socket, UdpSocket};
-use lattice_ordering::{Ballot, Message, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot, Message};
 use lattice_protocol::{Certificate, Committee, Header, PROTOCOL_VERSION, VoteKind};
 use std::{future::poll_fn, sync::Arc};
 
@@ -24,7 +24,10 @@ async fn announce(folder: &Folder, to: u16, signers: &[u16]) {
     let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, 8999) };
     let vote = |&by: &u16| (by, ballot.sign(committee.id(), &secret(folder, by)).signature);
     let certificate = Certificate::aggregate(&Vec::from_iter(signers.iter().map(vote))).unwrap();
-    let message = lattice_node::Message::Ordering(Message::Quorum(Quorum { ballot, certificate }));
+    let message = lattice_node::Message::Ordering(Message::Certified(CertifiedBallot {
+        ballot,
+        certificate,
+    }));
     let address = committee.genesis().validators[3].address.parse().unwrap();
     let mut socket = UdpSocket::bind(address, committee.genesis()).unwrap();
     let mut link = Link::new(committee, secret(folder, 3), 3, 1, tokio::time::Instant::now());

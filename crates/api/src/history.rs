@@ -7,7 +7,7 @@ use crate::{
     limits::{LATEST_HOLDERS, PAGE_BYTES, PROOF_PARTS},
     wire::{ErrorBody, ErrorCode, Holder, STALLED_MS, VerdictSummary},
 };
-use lattice_ledger::{Ledger, Refusal, Standing};
+use lattice_ledger::{Admissibility, Ledger, Refusal};
 use lattice_node::{Handle, Outdated, Stats};
 use lattice_protocol::{
     Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Signed, Statement,
@@ -299,11 +299,11 @@ impl Proved {
         let Some(ledger) = &self.ledger else { return false };
         let (units, salt, result, signature) = <_>::default();
         let message = Block { shard, slot, units, salt, result };
-        let standing = ledger.standing(&Entry::Block(Signed { message, signature }));
+        let admissibility = ledger.admissibility(&Entry::Block(Signed { message, signature }));
         let is_used = matches!(
-            standing,
-            Standing::Repeat
-                | Standing::Refused(
+            admissibility,
+            Admissibility::Repeat
+                | Admissibility::Refused(
                     Refusal::OtherBlock | Refusal::SlotTooOld(_) | Refusal::SlotsUsedUp
                 )
         );

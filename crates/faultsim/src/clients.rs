@@ -6,7 +6,7 @@ use crate::{
     load::{Kind, LAST_SHARD},
 };
 use anyhow::{Result, ensure};
-use lattice_ledger::{Refusal, Standing};
+use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::{Block, BlockRef, Entry, Signed};
 use lattice_testnet::{
     plan::{Plan as Script, PlannedBlock},
@@ -102,18 +102,19 @@ impl Clients {
         }
     }
 
-    pub fn hear(&mut self, entry: Entry, standing: Standing) -> Result<()> {
+    pub fn hear(&mut self, entry: Entry, admissibility: Admissibility) -> Result<()> {
         let Entry::Block(block) = entry else { return Ok(()) };
-        let is_logged = matches!(standing, Standing::Admissible | Standing::Repeat);
-        let is_new = block.message.shard >= SHARDS && standing == Refusal::UnknownShard.into();
-        let is_busy = is_new || matches!(standing, Standing::Refused(it) if it.is_temporary());
+        let is_logged = matches!(admissibility, Admissibility::Admissible | Admissibility::Repeat);
+        let is_new = block.message.shard >= SHARDS && admissibility == Refusal::UnknownShard.into();
+        let is_busy =
+            is_new || matches!(admissibility, Admissibility::Refused(it) if it.is_temporary());
         // It is owed no verdict, and the checks then allow it none.
-        let is_retired =
-            standing == Refusal::RetiredShard.into() && self.retiring == Some(block.message.shard);
+        let is_retired = admissibility == Refusal::RetiredShard.into()
+            && self.retiring == Some(block.message.shard);
         self.made.retain(|made| !is_retired || made.block != block.message.reference());
         ensure!(
             is_logged || is_busy || is_retired,
-            "receipt: a proper block was told {standing:?}"
+            "receipt: a proper block was told {admissibility:?}"
         );
         self.unlogged.retain(|unlogged| is_busy || unlogged.block != block);
         Ok(())

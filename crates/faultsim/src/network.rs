@@ -28,7 +28,7 @@ pub struct Weather {
 
 /// What is wrong with one machine's line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Line {
+pub enum LineFault {
     /// It carries this much each way, and drops what would wait longer than its queue.
     Thin { kbit_s: u64, queue: Millis },
     /// It delays each packet, each way. While there is such a machine, clients send only to it.
@@ -51,17 +51,22 @@ struct Queue {
 
 impl Queue {
     /// When the packet is through, if it gets through.
-    fn pass(&mut self, line: Option<Line>, datagram: &Datagram, now: Millis) -> Option<Millis> {
+    fn pass(
+        &mut self,
+        line: Option<LineFault>,
+        datagram: &Datagram,
+        now: Millis,
+    ) -> Option<Millis> {
         let bytes = datagram.bytes.len() + HEADER_BYTES;
         match line {
-            Some(Line::Long { delay }) => Some(now + delay),
-            Some(Line::Narrow { mtu }) => (bytes <= mtu).then_some(now),
-            Some(Line::Thin { kbit_s, queue }) if self.free_at_us <= (now + queue) * 1000 => {
+            Some(LineFault::Long { delay }) => Some(now + delay),
+            Some(LineFault::Narrow { mtu }) => (bytes <= mtu).then_some(now),
+            Some(LineFault::Thin { kbit_s, queue }) if self.free_at_us <= (now + queue) * 1000 => {
                 self.free_at_us = self.free_at_us.max(now * 1000) + bytes as u64 * 8000 / kbit_s;
                 Some(self.free_at_us / 1000)
             }
-            Some(Line::Thin { .. }) => None,
-            Some(Line::Replayed { .. }) | None => Some(now),
+            Some(LineFault::Thin { .. }) => None,
+            Some(LineFault::Replayed { .. }) | None => Some(now),
         }
     }
 }
@@ -69,7 +74,7 @@ impl Queue {
 #[derive(Clone, Default)]
 pub struct Port {
     /// With the time at which it is mended.
-    pub line: Option<(Millis, Line)>,
+    pub line: Option<(Millis, LineFault)>,
     /// An extra delay on what the machine is sent.
     pub lag: Millis,
     inward: Queue,
@@ -79,7 +84,7 @@ pub struct Port {
 }
 
 impl Port {
-    fn line(&self, now: Millis) -> Option<Line> {
+    fn line(&self, now: Millis) -> Option<LineFault> {
         self.line.filter(|&(until, _)| now < until).map(|(_, line)| line)
     }
 }
@@ -115,7 +120,7 @@ impl Network {
     }
 
     pub fn far_machine(&self, now: Millis) -> Option<usize> {
-        self.ports.iter().position(|port| matches!(port.line(now), Some(Line::Long { .. })))
+        self.ports.iter().position(|port| matches!(port.line(now), Some(LineFault::Long { .. })))
     }
 
     /// Whether nothing is cut, and every line is quick and loses little.
@@ -157,7 +162,7 @@ impl Network {
     /// Plays the recordings of the next `length` of time.
     pub fn replay(&mut self, now: Millis, length: Millis) {
         for to in 0..self.ports.len() {
-            let Some(Line::Replayed { per_ms }) = self.ports[to].line(now) else { continue };
+            let Some(LineFault::Replayed { per_ms }) = self.ports[to].line(now) else { continue };
             for _ in 0..per_ms * length {
                 if let Some(datagram) = self.ports[to].recorded.choose(&mut self.rng).cloned() {
                     self.fly(now, Packet { to, datagram, has_queued: true });
@@ -200,7 +205,7 @@ mod tests {
     use rand::SeedableRng;
 
     /// When each of a burst of datagrams arrives.
-    fn arrivals(line: Line, on: usize, datagram_bytes: usize) -> Vec<Millis> {
+    fn arrivals(line: LineFault, on: usize, datagram_bytes: usize) -> Vec<Millis> {
         let mut network = Network::new(2, Rng::seed_from_u64(0));
         network.ports[on].line = Some((Millis::MAX, line));
         let [from, to] = [0, 1].map(|seat| Site::First.of(seat));
@@ -213,14 +218,15 @@ mod tests {
     #[test]
     fn a_thin_line_spaces_a_burst_and_drops_what_its_queue_cannot_hold() {
         for on in [0, 1] {
-            let times = arrivals(Line::Thin { kbit_s: 160, queue: 200 }, on, 1000 - HEADER_BYTES);
+            let times =
+                arrivals(LineFault::Thin { kbit_s: 160, queue: 200 }, on, 1000 - HEADER_BYTES);
             assert_eq!(times, [50, 100, 150, 200, 250]);
         }
     }
 
     #[test]
     fn a_narrow_line_counts_the_headers() {
-        let line = Line::Narrow { mtu: 1280 };
+        let line = LineFault::Narrow { mtu: 1280 };
         assert_eq!([1232, 1233].map(|bytes| arrivals(line, 1, bytes).len()), [100, 0]);
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     load::Load,
     witness::{Notebook, Witness},
 };
-use lattice_ledger::Standing;
+use lattice_ledger::Admissibility;
 use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_node::{Applied, Attention, FoundSeat, Handle, NodeError, Setup, Tap};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
@@ -127,8 +127,8 @@ pub struct Process {
     pub cable: Cable,
     pub notebook: Notebook,
     /// What clients were told.
-    pub receipts: queue::Receiver<(Entry, Standing)>,
-    receipt_sender: queue::Sender<(Entry, Standing)>,
+    pub receipts: queue::Receiver<(Entry, Admissibility)>,
+    receipt_sender: queue::Sender<(Entry, Admissibility)>,
     /// Tokio wakes those who wait for a node's attention in a random order, so they queue here.
     queue: Arc<Mutex<()>>,
     node: JoinHandle<NodeError>,
@@ -244,8 +244,8 @@ impl Process {
         let turn = self.turn();
         self.runtime.spawn(async move {
             let _attention = turn.await;
-            if let Ok(standing) = handle.submit(signed).await {
-                _ = receipts.send((entry, standing));
+            if let Ok(admissibility) = handle.submit(signed).await {
+                _ = receipts.send((entry, admissibility));
             }
         });
     }

@@ -21,7 +21,7 @@ use crate::{
     witness::Deed,
 };
 use anyhow::{Context, Result, ensure};
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
@@ -522,7 +522,7 @@ impl<'a> World<'a> {
         let Finality { header, parent_view, certificate } = finality;
         let kind = VoteKind::Finalize;
         let ballot = Ballot { kind, ..Ballot::notarize(&header, parent_view) };
-        let finalization = Quorum { ballot, certificate };
+        let finalization = CertifiedBallot { ballot, certificate };
         let set = self.history.eras.set_in(era_of(ballot.view));
         self.conduct.check_backing(self.plan, &set, &finalization)?;
         if !self.rng.random_bool(DURABILITY_CHANCE) {

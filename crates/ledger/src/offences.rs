@@ -1,6 +1,6 @@
 //! Signed evidence of misconduct that P1 forbids slashing for.
 
-use crate::{Refusal, SECOND_US, Standing};
+use crate::{Admissibility, Refusal, SECOND_US};
 use lattice_protocol::{Report, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,9 +19,9 @@ pub enum OffenceKind {
 }
 
 impl OffenceKind {
-    pub(crate) fn standing(self) -> Standing {
+    pub(crate) fn admissibility(self) -> Admissibility {
         match self {
-            Self::DoubleReport => Standing::Conflicting,
+            Self::DoubleReport => Admissibility::Conflicting,
             Self::RefusedRatio => Refusal::RatioOutOfRange.into(),
         }
     }

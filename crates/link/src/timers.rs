@@ -3,7 +3,7 @@
 use crate::Retry;
 use std::time::Duration;
 
-/// The beat on which the node calls the link and the overlay, and so every retry and repair runs.
+/// The beat on which the node calls the link and the replica, and so every retry and repair runs.
 pub const TICK: Duration = ms(100);
 pub const SECOND: Duration = secs(1);
 

@@ -1,7 +1,9 @@
 //! This validator as the author of entries: it signs what its lane finds, and keeps
 //! each entry in the outbox until it is final.
 
-use crate::{Message, line::Line, outbox::Outbox, timers::TENDED_AT_LEAST_EVERY};
+use crate::{
+    Message, outbox::Outbox, timers::TENDED_AT_LEAST_EVERY, waiting_blocks::WaitingBlocks,
+};
 use lattice_execution::Output;
 use lattice_ledger::{Ledger, OpenBlock};
 use lattice_planner::Planner;
@@ -28,7 +30,7 @@ pub struct Author {
     secret: Secret,
     network: Digest,
     pub outbox: Outbox,
-    pub line: Line,
+    pub line: WaitingBlocks,
     /// Guarded reports that wait for the first final height of this protocol.
     put_off: Vec<Output>,
     /// What the outbox was last tended for, and when.

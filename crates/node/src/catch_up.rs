@@ -22,7 +22,7 @@ use crate::{
 use bytes::Bytes;
 use downloads::Downloads;
 use item::REPLAYED_HEIGHTS;
-use lattice_ordering::{Batch, Quorum};
+use lattice_ordering::{Batch, CertifiedBallot};
 use lattice_protocol::{Checkpoint, Digest, Header, Seats, Signers, ValidatorId, merkle::Frontier};
 use lattice_store::{Lack, Page};
 use tokio::time::Instant;
@@ -39,7 +39,7 @@ pub struct Gap {
 pub struct Anchor {
     pub header: Header,
     /// Finalizes it, or a descendant.
-    pub proof: Quorum,
+    pub proof: CertifiedBallot,
     /// Every batch from it up to this height is held.
     linked: u64,
     /// A tree that is proved to begin the header's.
@@ -66,7 +66,7 @@ pub struct CatchUp {
     downloads: Downloads,
     /// The finalization that the node is working toward. It is kept while batches are on their
     /// way, or on a slow link a newer one would always take its place and none be reached.
-    goal: Option<Quorum>,
+    goal: Option<CertifiedBallot>,
     batches: Option<Item>,
     anchor: Option<Anchor>,
     /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
@@ -113,7 +113,7 @@ impl CatchUp {
         self.anchor.is_some() || (self.goal.is_some() && waiting() > REPLAYED_HEIGHTS)
     }
 
-    pub fn goal(&self) -> Option<&Quorum> {
+    pub fn goal(&self) -> Option<&CertifiedBallot> {
         self.goal.as_ref()
     }
 
@@ -123,7 +123,7 @@ impl CatchUp {
         self.goal.take_if(|goal| finalized > goal.ballot.view + SNAPSHOT_HEIGHTS);
     }
 
-    pub fn set_goal(&mut self, goal: Option<Quorum>) {
+    pub fn set_goal(&mut self, goal: Option<CertifiedBallot>) {
         self.goal = goal;
     }
 

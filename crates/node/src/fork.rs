@@ -4,7 +4,7 @@
 //! validator has harmed no one. If only the rival grows, this node is the stray one, and is *outrun*.
 
 use crate::timers::{DEAF_FOR, OUTRUN_AFTER, SUSPECTS_APART};
-use lattice_ordering::Quorum;
+use lattice_ordering::CertifiedBallot;
 use lattice_protocol::{Certificate, Digest, Finality, Header, VoteKind};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -46,7 +46,10 @@ impl Fork {
 }
 
 impl Rival {
-    pub(crate) fn new(Quorum { ballot, certificate }: Quorum, headers: Vec<Header>) -> Self {
+    pub(crate) fn new(
+        CertifiedBallot { ballot, certificate }: CertifiedBallot,
+        headers: Vec<Header>,
+    ) -> Self {
         let (is_final, view) = (ballot.kind == VoteKind::Finalize, ballot.view);
         let (parent_view, header) = (ballot.parent_view, ballot.header);
         Self { is_final, view, parent_view, header, certificate, headers }
@@ -88,7 +91,7 @@ pub struct ForkWatch {
     rivals: Vec<Digest>,
     deaf_until: Option<Instant>,
     /// An old finalization whose header is being fetched.
-    pub suspect: Option<Quorum>,
+    pub suspect: Option<CertifiedBallot>,
     last_suspected: Option<Instant>,
 }
 

@@ -7,7 +7,7 @@ use crate::{
     petitions,
     timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
 };
-use lattice_ledger::{Denial, Effects, Ledger, Standing};
+use lattice_ledger::{Admissibility, Denial, Effects, Ledger};
 use lattice_link::{Attendance, Link, Mismatch};
 use lattice_protocol::{
     Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
@@ -100,7 +100,7 @@ pub struct Busy;
 
 pub(crate) struct Submission {
     pub entry: Entry,
-    pub reply: Option<oneshot::Sender<Standing>>,
+    pub reply: Option<oneshot::Sender<Admissibility>>,
 }
 
 pub(crate) struct Plea {
@@ -335,13 +335,13 @@ impl Handle {
 
     /// Offers an entry whose signature the caller has checked. Resolves once its standing is
     /// final, where `Admissible` means counted. That can take as long as an outage.
-    pub async fn submit(&self, entry: Entry) -> Result<Standing, Busy> {
+    pub async fn submit(&self, entry: Entry) -> Result<Admissibility, Busy> {
         let _attention = self.attend().await;
-        let (reply, standing) = oneshot::channel();
+        let (reply, admissibility) = oneshot::channel();
         self.submissions
             .try_send(Request::Entry(Submission { entry, reply: Some(reply) }))
             .map_err(|_| Busy)?;
-        standing.await.map_err(|_| Busy)
+        admissibility.await.map_err(|_| Busy)
     }
 
     /// Keeps a place in line for a block whose client is told to come back, if it is rightly signed.

@@ -8,7 +8,7 @@ mod anchoring;
 pub use anchoring::anchor_in;
 
 use crate::{NodeError, record::Record};
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Committee, Digest, Handover, Header, VoteKind};
 use lattice_store::{Disk, Journaled, Known, Note, StoredSuccession};
 use std::{collections::BTreeMap, sync::Arc};
@@ -38,10 +38,10 @@ pub(crate) fn is_ruled_out(genesis: &Committee, handover: &Handover) -> bool {
 
 /// Whether the folder has a certificate of any batch after the file's last anchor, in the file's history.
 pub fn has_batch_past_anchor(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<bool, NodeError> {
-    let is_past = |Quorum { ballot, .. }: &Quorum| {
+    let is_past = |CertifiedBallot { ballot, .. }: &CertifiedBallot| {
         ballot.kind != VoteKind::Nullify && ballot.view > genesis.anchored_view()
     };
-    Ok(read(genesis, disk)?.iter().any(|it| matches!(it, Record::Quorum(it) if is_past(it))))
+    Ok(read(genesis, disk)?.iter().any(|it| matches!(it, Record::Certified(it) if is_past(it))))
 }
 
 /// Whether a conflict between `rival` and the node's `settled` header shows that it will never reach
@@ -62,7 +62,7 @@ pub(crate) fn check_handovers(known: &StoredSuccession) -> Result<(), NodeError>
 pub(crate) fn certificates_in(
     genesis: &Committee,
     disk: Arc<dyn Disk>,
-) -> Result<Vec<Quorum>, NodeError> {
+) -> Result<Vec<CertifiedBallot>, NodeError> {
     let records = read(genesis, disk)?;
     let kinds = [VoteKind::Notarize, VoteKind::Finalize].into_iter();
     Ok(kinds.flat_map(|kind| certificates(&records, kind)).cloned().collect())
@@ -73,27 +73,28 @@ fn read(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<Vec<Record>, NodeErr
     kept(genesis, journal.map(|it| it.records).unwrap_or_default(), &Note::last_final(disk))
 }
 
-/// The journal's records without what was given up. Every certificate comes as a [`Record::Quorum`].
+/// The journal's records without what was given up. Every certificate comes as a [`Record::Certified`].
 /// That of the note comes first, since nothing that the journal holds may replace what was served.
 pub(crate) fn kept(
     genesis: &Committee,
     journal: Vec<Vec<u8>>,
     note: &Note,
 ) -> Result<Vec<Record>, NodeError> {
-    let is_kept = |history: &Digest, it: &Quorum| history == genesis.history_at(it.ballot.view);
+    let is_kept =
+        |history: &Digest, it: &CertifiedBallot| history == genesis.history_at(it.ballot.view);
     let (mut records, mut given_up) = (Vec::new(), Vec::new());
     if let Some((history, shown)) = note.read().and_then(|bytes| read_note(genesis, &bytes)) {
         if !is_kept(&history, &shown) {
             return Err(NodeError::BeyondAnchor { view: shown.ballot.view });
         }
-        records.push(Record::Quorum(shown));
+        records.push(Record::Certified(shown));
     }
     let is_continued = !genesis.genesis().anchors.is_empty();
     for bytes in journal {
-        let (history, quorum) = match postcard::from_bytes(&bytes)? {
-            Record::Quorum(quorum) => (*genesis.id(), quorum),
-            Record::ReleasedQuorum(quorum) => (*genesis.id(), quorum.into()),
-            Record::Continued(history, quorum) => (history, quorum),
+        let (history, certified) = match postcard::from_bytes(&bytes)? {
+            Record::Certified(certified) => (*genesis.id(), certified),
+            Record::ReleasedCertificate(certified) => (*genesis.id(), certified.into()),
+            Record::Continued(history, certified) => (history, certified),
             // These are votes and a conflict of an earlier history.
             Record::ReleasedEngine(_) if is_continued => continue,
             Record::Fork(fork) if is_continued && fork.our_view() <= genesis.anchored_view() => {
@@ -104,9 +105,9 @@ pub(crate) fn kept(
                 continue;
             }
         };
-        match is_kept(&history, &quorum) {
-            true => records.push(Record::Quorum(quorum)),
-            false => given_up.push(quorum.ballot),
+        match is_kept(&history, &certified) {
+            true => records.push(Record::Certified(certified)),
+            false => given_up.push(certified.ballot),
         }
     }
     if given_up.is_empty() {
@@ -123,20 +124,21 @@ pub(crate) fn kept(
 }
 
 /// What the folder's note holds once clients have been shown `finalization`.
-pub(crate) fn note_of(genesis: &Committee, finalization: &Quorum) -> Vec<u8> {
+pub(crate) fn note_of(genesis: &Committee, finalization: &CertifiedBallot) -> Vec<u8> {
     let note = (genesis.id(), finalization, genesis.history_at(finalization.ballot.view));
     postcard::to_stdvec(&note).expect("a quorum is plain data")
 }
 
 /// Up to release 0.4.0 no history followed.
-fn read_note(genesis: &Committee, bytes: &[u8]) -> Option<(Digest, Quorum)> {
-    let ((network, quorum), rest) = postcard::take_from_bytes::<(Digest, Quorum)>(bytes).ok()?;
-    (network == *genesis.id()).then(|| (postcard::from_bytes(rest).unwrap_or(network), quorum))
+fn read_note(genesis: &Committee, bytes: &[u8]) -> Option<(Digest, CertifiedBallot)> {
+    let ((network, certified), rest) =
+        postcard::take_from_bytes::<(Digest, CertifiedBallot)>(bytes).ok()?;
+    (network == *genesis.id()).then(|| (postcard::from_bytes(rest).unwrap_or(network), certified))
 }
 
-fn certificates(records: &[Record], kind: VoteKind) -> impl Iterator<Item = &Quorum> {
+fn certificates(records: &[Record], kind: VoteKind) -> impl Iterator<Item = &CertifiedBallot> {
     records.iter().filter_map(move |record| match record {
-        Record::Quorum(quorum) if quorum.ballot.kind == kind => Some(quorum),
+        Record::Certified(certified) if certified.ballot.kind == kind => Some(certified),
         _ => None,
     })
 }

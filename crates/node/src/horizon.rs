@@ -2,7 +2,7 @@
 //! a slow link all of them are old. Only answers to a question do.
 
 use crate::timers::{QUESTIONS_APART, QUESTIONS_APART_EACH};
-use lattice_ordering::{Message, Standing};
+use lattice_ordering::{Credence, Message};
 use lattice_protocol::{Committee, ValidatorId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
@@ -70,7 +70,7 @@ impl Inquiry {
     /// The view that `message` claims to be notarized, if it answers the open question. A peer that
     /// has not joined may have forgotten its lock.
     pub fn claim_in(&self, message: &Message) -> Option<u64> {
-        let Message::Answer { nonce, progress, standing: Standing::Sure, .. } = message else {
+        let Message::Answer { nonce, progress, credence: Credence::Sure, .. } = message else {
             return None;
         };
         self.question.as_ref().filter(|open| open.nonce == *nonce).map(|_| progress.notarized)

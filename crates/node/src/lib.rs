@@ -2,7 +2,7 @@
 //!
 //! [`start`] gives a [`Node`], which runs on one thread, and a [`Handle`] for other threads. The
 //! disk, the socket and the lane are passed in, and the only clock is Tokio's, so whole nodes run
-//! unchanged in a simulation. Only the `node`, `memory` and `seat` modules do IO.
+//! unchanged in a simulation. Only the `node`, `storage` and `seat` modules do IO.
 
 mod author;
 mod body;
@@ -17,9 +17,7 @@ mod handle;
 mod histories;
 mod horizon;
 mod leavers;
-mod line;
 mod log_time;
-mod memory;
 mod message;
 mod node;
 mod outbox;
@@ -32,11 +30,13 @@ mod released_votes;
 mod roster_state;
 mod seat;
 mod slack;
+mod storage;
 #[cfg(test)]
 mod tests;
 mod timers;
 mod upkeep;
 mod wait;
+mod waiting_blocks;
 
 pub use body::{body_bytes, entries_in};
 pub use chain::replay;
@@ -46,13 +46,13 @@ pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};
 pub use histories::{anchor_in, check_history, has_batch_past_anchor};
 pub use lattice_link::Attendance;
 pub use leavers::Departure;
-pub use memory::{
-    Begun, Incomplete, begin_log, has_begun_in, has_followed, init_record, reset, trust,
-    trust_record,
-};
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::{Outdated, THIS_RELEASE};
 pub use roster_state::RosterState;
 pub use seat::{FoundSeat, Keyring, find_seat, stored_succession};
+pub use storage::{
+    Begun, Incomplete, begin_log, has_begun_in, has_followed, init_record, reset, trust,
+    trust_record,
+};
 pub use wait::Wait;

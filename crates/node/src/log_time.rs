@@ -29,7 +29,7 @@ impl Uptime {
         if now - self.last_quorum > USUAL_STEP + allowance * 2 { now } else { self.resumed }
     }
 
-    pub fn note_quorum(&mut self, allowance: Duration, now: Instant) {
+    pub fn note_certified(&mut self, allowance: Duration, now: Instant) {
         *self = Self { resumed: self.resumed(allowance, now), last_quorum: now };
     }
 
@@ -178,7 +178,7 @@ mod tests {
         let height = |gaps_ms: &[u64]| {
             for &gap_ms in gaps_ms {
                 now += Duration::from_millis(gap_ms);
-                uptime.note_quorum(Duration::ZERO, now);
+                uptime.note_certified(Duration::ZERO, now);
             }
             let up = uptime.since(drift.seen, Duration::ZERO, now);
             let step_us = drift.step_us(up, now);

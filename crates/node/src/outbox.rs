@@ -4,7 +4,7 @@ use crate::{
     author::Ledgers,
     timers::{ENTRY_KEPT_US, RESEND_RETRY},
 };
-use lattice_ledger::{Effects, Ledger, Refusal, Standing};
+use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
 use lattice_protocol::{Entry, ValidatorId};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -17,7 +17,7 @@ struct Pending {
     entry: Entry,
     is_own: bool,
     /// A client that waits for the entry's final standing.
-    reply: Option<oneshot::Sender<Standing>>,
+    reply: Option<oneshot::Sender<Admissibility>>,
     added_us: u64,
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
@@ -54,7 +54,12 @@ impl Outbox {
     }
 
     /// When full, it drops `reply`, which tells the client that the node is busy.
-    pub fn add_from_client(&mut self, entry: Entry, reply: oneshot::Sender<Standing>, now_us: u64) {
+    pub fn add_from_client(
+        &mut self,
+        entry: Entry,
+        reply: oneshot::Sender<Admissibility>,
+        now_us: u64,
+    ) {
         if self.pending.len() < MAX_FROM_CLIENTS {
             self.pending.push(Pending { reply: Some(reply), ..Pending::new(entry, now_us) });
         }
@@ -79,8 +84,9 @@ impl Outbox {
         if self.pending.iter().all(|pending| pending.reply.is_none()) {
             return;
         }
-        let taken = entries.iter().zip(&effects.standings);
-        let taken = taken.filter(|(_, it)| **it == Standing::Admissible).map(|(entry, _)| *entry);
+        let taken = entries.iter().zip(&effects.admissions);
+        let taken =
+            taken.filter(|(_, it)| **it == Admissibility::Admissible).map(|(entry, _)| *entry);
         // A held objection counts at the class, in a height that need not hold it.
         let reports = effects.counted.iter().map(|(block, it)| Entry::Report(it.report(*block)));
         for entry in taken.filter(|entry| !matches!(entry, Entry::Report(_))).chain(reports) {
@@ -88,7 +94,7 @@ impl Outbox {
                 pending.reply.is_some() && pending.sent.is_some() && pending.entry == entry
             };
             if let Some(reply) = self.pending.iter_mut().find(waits).and_then(|p| p.reply.take()) {
-                _ = reply.send(Standing::Admissible);
+                _ = reply.send(Admissibility::Admissible);
             }
         }
     }
@@ -97,7 +103,7 @@ impl Outbox {
     pub fn review(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
         let has_room = self.own().count() <= MAX_KEPT_FOR_LOST_BLOCKS;
         self.pending.retain_mut(|pending| {
-            let standing = settled.standing(&pending.entry);
+            let admissibility = settled.admissibility(&pending.entry);
             if let Entry::Block(block) = &pending.entry
                 && tip.now_us() >= pending.added_us + planner.settings.turned_away_after_us
                 && tip.wants(&pending.entry)
@@ -106,22 +112,25 @@ impl Outbox {
                 pending.reply.take().map(|reply| reply.send(Refusal::ShardBusy.into()));
                 return false;
             }
-            let is_over =
-                matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late);
-            let is_refused =
-                standing != Standing::Admissible && standing == tip.standing(&pending.entry);
+            let is_over = matches!(
+                admissibility,
+                Admissibility::Repeat | Admissibility::Conflicting | Admissibility::Late
+            );
+            let is_refused = admissibility != Admissibility::Admissible
+                && admissibility == tip.admissibility(&pending.entry);
             // A client that is told of a refusal may rely on its report never counting, and any
             // node may hold an earlier copy.
-            let is_under_way = matches!(pending.entry, Entry::Report(_)) && standing.may_count();
+            let is_under_way =
+                matches!(pending.entry, Entry::Report(_)) && admissibility.may_count();
             if let Some(reply) = pending.reply.take_if(|_| is_over || (is_refused && !is_under_way))
             {
-                _ = reply.send(standing);
+                _ = reply.send(admissibility);
             }
             // Our own report may be refused now, and wanted once its block has a band or a dispute.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
             let is_young = settled.now_us() < pending.added_us + ENTRY_KEPT_US;
-            let may_return = has_room && standing == Standing::UnknownBlock;
-            (pending.is_own && (standing.may_count() || may_return))
+            let may_return = has_room && admissibility == Admissibility::UnknownBlock;
+            (pending.is_own && (admissibility.may_count() || may_return))
                 || (is_young && (may_count || settled.wants(&pending.entry)))
         });
     }

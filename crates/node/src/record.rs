@@ -3,9 +3,9 @@
 use crate::{
     Fork,
     chain::Snapshot,
-    released_votes::{EngineWrite, ReleasedQuorum},
+    released_votes::{EngineWrite, ReleasedCertificate},
 };
-use lattice_ordering::{Batch, HoldNote, Mark, Quorum};
+use lattice_ordering::{Batch, CertifiedBallot, HoldNote, Mark};
 use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +15,12 @@ pub enum Record {
     Snapshot(Snapshot),
     Batch(Batch),
     /// Only release 0.1.0 wrote this and the next.
-    ReleasedQuorum(ReleasedQuorum),
+    ReleasedCertificate(ReleasedCertificate),
     ReleasedEngine(Vec<EngineWrite>),
     /// As `Signed`, but written by release 0.1.0 or 0.2.0.
     ReleasedSigned(lattice_frozen::StoredEntry),
     /// Signed under the network's id.
-    Quorum(Quorum),
+    Certified(CertifiedBallot),
     /// Evidence of a rival history.
     Fork(Box<Fork>),
     /// An entry that this validator signed.
@@ -29,15 +29,15 @@ pub enum Record {
     Marks(Vec<(ValidatorId, Mark)>),
     /// What this validator did while it held finality back.
     Hold(HoldNote),
-    /// As `Quorum`, but signed under this id, after history was given up.
-    Continued(Digest, Quorum),
+    /// As `CertifiedBallot`, but signed under this id, after history was given up.
+    Continued(Digest, CertifiedBallot),
 }
 
 impl Record {
-    pub fn certificate(quorum: Quorum, committee: &Committee) -> Self {
-        match committee.history_at(quorum.ballot.view) {
-            history if history == committee.id() => Self::Quorum(quorum),
-            history => Self::Continued(*history, quorum),
+    pub fn certificate(certified: CertifiedBallot, committee: &Committee) -> Self {
+        match committee.history_at(certified.ballot.view) {
+            history if history == committee.id() => Self::Certified(certified),
+            history => Self::Continued(*history, certified),
         }
     }
 

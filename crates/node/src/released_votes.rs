@@ -2,7 +2,7 @@
 //! (`commonware-consensus` 2026.10.0) kept files of its own inside the journal's records.
 
 use bytes::Bytes;
-use lattice_ordering::{Ballot, Quorum, SigningRecord};
+use lattice_ordering::{Ballot, CertifiedBallot, SigningRecord};
 use lattice_protocol::{BlsSignature, Certificate, Digest, HexBytes, Signers, VoteKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ const NOTARIZATION_TAG: u8 = 1;
 const FINALIZATION_TAG: u8 = 6;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReleasedQuorum {
+pub struct ReleasedCertificate {
     kind: VoteKind,
     view: u64,
     parent_view: u64,
@@ -23,9 +23,9 @@ pub struct ReleasedQuorum {
     certificate: Certificate,
 }
 
-impl From<ReleasedQuorum> for Quorum {
-    fn from(released: ReleasedQuorum) -> Self {
-        let ReleasedQuorum { kind, view, parent_view, header, certificate } = released;
+impl From<ReleasedCertificate> for CertifiedBallot {
+    fn from(released: ReleasedCertificate) -> Self {
+        let ReleasedCertificate { kind, view, parent_view, header, certificate } = released;
         Self { ballot: Ballot { protocol: 1, kind, view, parent_view, header }, certificate }
     }
 }
@@ -70,9 +70,9 @@ impl EngineFiles {
             let mut rest = &payloads[..];
             // The last page is padded with zeros, which read as an empty item.
             while let Ok((item, after)) = postcard::take_from_bytes::<&[u8]>(rest)
-                && let Some((view, quorum)) = read_item(item)
+                && let Some((view, certified)) = read_item(item)
             {
-                record.raise(view.next_multiple_of(RELEASED_TERM_VIEWS) + 1, quorum.as_ref());
+                record.raise(view.next_multiple_of(RELEASED_TERM_VIEWS) + 1, certified.as_ref());
                 rest = after;
             }
         }
@@ -82,7 +82,7 @@ impl EngineFiles {
 
 /// The view of a vote or a certificate, and the certificate itself if it is a batch's. The
 /// engine's numbers are varints, as postcard's are.
-fn read_item(item: &[u8]) -> Option<(u64, Option<Quorum>)> {
+fn read_item(item: &[u8]) -> Option<(u64, Option<CertifiedBallot>)> {
     let ((tag, _epoch, view), rest) = postcard::take_from_bytes::<(u8, u64, u64)>(item).ok()?;
     let kind = match tag {
         NOTARIZATION_TAG => VoteKind::Notarize,
@@ -93,5 +93,5 @@ fn read_item(item: &[u8]) -> Option<(u64, Option<Quorum>)> {
         postcard::take_from_bytes::<(u64, [u8; 32], Signers)>(rest).ok()?;
     let signature: BlsSignature = HexBytes(signature.try_into().ok()?);
     let (header, certificate) = (HexBytes(header), Certificate { signers, signature });
-    Some((view, Some(ReleasedQuorum { kind, view, parent_view, header, certificate }.into())))
+    Some((view, Some(ReleasedCertificate { kind, view, parent_view, header, certificate }.into())))
 }

@@ -4,9 +4,9 @@ use crate::{
     Node, NodeError,
     courier::Courier,
     histories::certificates_in,
-    memory::{begin_record, lock_in},
     reception::Newcomer,
     record::Record,
+    storage::{begin_record, lock_in},
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
@@ -42,7 +42,9 @@ impl Node {
     pub fn era_reached(journal: &Journaled) -> u64 {
         let view = |record: &Vec<u8>| match postcard::from_bytes(record).ok()? {
             Record::Batch(batch) => Some(batch.header.view),
-            Record::Quorum(quorum) | Record::Continued(_, quorum) => Some(quorum.ballot.view),
+            Record::Certified(certified) | Record::Continued(_, certified) => {
+                Some(certified.ballot.view)
+            }
             _ => None,
         };
         journal.records.iter().filter_map(view).max().map_or(0, era_of)

@@ -1,6 +1,6 @@
 //! What the tests share.
 
-use crate::{Ballot, Quorum, Vote};
+use crate::{Ballot, CertifiedBallot, Vote};
 use lattice_protocol::{Certificate, Committee, Genesis, Rules, Secret, ValidatorId};
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub fn vote(committee: &Committee, voter: ValidatorId, ballot: Ballot) -> Vote {
 }
 
 /// Signed by the first `signers` validators.
-pub fn certify(committee: &Committee, signers: u16, ballot: Ballot) -> Quorum {
+pub fn certify(committee: &Committee, signers: u16, ballot: Ballot) -> CertifiedBallot {
     let votes: Vec<_> = (0..signers).map(|v| (v, vote(committee, v, ballot).signature)).collect();
-    Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() }
+    CertifiedBallot { ballot, certificate: Certificate::aggregate(&votes).unwrap() }
 }

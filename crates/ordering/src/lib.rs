@@ -1,7 +1,7 @@
 //! BFT ordering of Lattice's log (`docs/ordering.md`).
 //!
 //! - [`SigningRecord`] holds the two voting rules on which safety rests.
-//! - [`Overlay`] draws leaders, carries votes with linear traffic, and makes certificates of them.
+//! - [`Replica`] draws leaders, carries votes with linear traffic, and makes certificates of them.
 //!
 //! Neither does IO, and they are told the time. The node connects them to its link and its disk.
 
@@ -9,8 +9,8 @@
 mod fixtures;
 mod message;
 mod opening;
-mod overlay;
 mod piece;
+mod replica;
 mod shape;
 mod signing_record;
 mod spares;
@@ -18,12 +18,12 @@ mod term;
 mod ticket;
 pub mod timers;
 
-pub use message::{Ballot, Batch, Message, Progress, Proposal, Quorum, Vote};
+pub use message::{Ballot, Batch, CertifiedBallot, Message, Progress, Proposal, Vote};
 pub use opening::opening_after;
-pub use overlay::{
-    Action, Answers, Claim, Delays, HoldNote, MOST_COPIES, Mark, Overlay, Standing, Timeouts,
-};
 pub use piece::{Cut, MAX_PROPOSAL_BYTES, Parcel, Piece, Route};
+pub use replica::{
+    Action, Answers, Claim, Credence, Delays, HoldNote, MOST_COPIES, Mark, Replica, Timeouts,
+};
 pub use shape::{ORDINARY_LINE, Shape};
 pub use signing_record::SigningRecord;
 pub use spares::{is_spare, spares_in};

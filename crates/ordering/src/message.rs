@@ -1,6 +1,6 @@
 //! What validators send one another to agree on the log.
 
-use crate::{Mark, Piece, Standing, Ticket, next_term_start, term::last_view_of_term, term_of};
+use crate::{Credence, Mark, Piece, Ticket, next_term_start, term::last_view_of_term, term_of};
 use bytes::Bytes;
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, Secret, Signed, Statement, ValidatorId, VoteKind,
@@ -74,12 +74,12 @@ pub struct Vote {
 
 /// A quorum's votes on one ballot: a notarization, nullification or finalization.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quorum {
+pub struct CertifiedBallot {
     pub ballot: Ballot,
     pub certificate: Certificate,
 }
 
-impl Quorum {
+impl CertifiedBallot {
     pub fn is_valid(&self, committee: &Committee) -> bool {
         // An anchor's notarization is under the id that was given up, and the genesis file vouches for it.
         era_of(self.ballot.view) == committee.era()
@@ -90,14 +90,15 @@ impl Quorum {
     /// Those from which a continued history begins, oldest first (`docs/recovery.md`, rule A3).
     pub fn of_anchor(committee: &Committee) -> Vec<Self> {
         let Some(anchor) = committee.genesis().anchors.last() else { return Vec::new() };
-        let quorum = |kind, header, (view, parent_view), certificate: &Certificate| Self {
+        let certified = |kind, header, (view, parent_view), certificate: &Certificate| Self {
             ballot: Ballot { kind, view, ..Ballot::notarize(header, parent_view) },
             certificate: certificate.clone(),
         };
         let views = (anchor.view, anchor.parent_view);
-        let finalization = quorum(VoteKind::Finalize, &anchor.header, views, &anchor.certificate);
+        let finalization =
+            certified(VoteKind::Finalize, &anchor.header, views, &anchor.certificate);
         let notarization = anchor.notarized.as_ref().map(|it| {
-            quorum(VoteKind::Notarize, &it.header, (it.view, it.parent_view), &it.certificate)
+            certified(VoteKind::Notarize, &it.header, (it.view, it.parent_view), &it.certificate)
         });
         [finalization].into_iter().chain(notarization).collect()
     }
@@ -124,7 +125,7 @@ pub struct Proposal {
     pub ballot: Signed<Ballot>,
     /// Certifies the batch before, unless this one begins its era. The last batch of an era may be
     /// proposed again in a later view, and is then its own parent.
-    pub parent: Option<Quorum>,
+    pub parent: Option<CertifiedBallot>,
     pub batch: Batch,
 }
 
@@ -144,7 +145,7 @@ impl Proposal {
         let before = if ballot.view == header.view { header.parent } else { ballot.header };
         let begins_era =
             ballot.parent_view == committee.first_view() - 1 && ballot.view == header.view;
-        let is_parent = |Quorum { ballot: parent, .. }: &Quorum| {
+        let is_parent = |CertifiedBallot { ballot: parent, .. }: &CertifiedBallot| {
             parent.kind != VoteKind::Nullify
                 && (parent.view, parent.header) == (ballot.parent_view, before)
         };
@@ -183,7 +184,7 @@ pub enum Message {
         relay_to: Vec<ValidatorId>,
     },
     Vote(Vote),
-    Quorum(Quorum),
+    Certified(CertifiedBallot),
     /// The sender collects such votes, and still lacks the recipient's.
     Prod {
         kind: VoteKind,
@@ -201,8 +202,8 @@ pub enum Message {
     Answer {
         nonce: u64,
         progress: Progress,
-        quorums: Vec<Quorum>,
-        standing: Standing,
+        certificates: Vec<CertifiedBallot>,
+        credence: Credence,
         /// The last that the asker left with the sender.
         mark: Option<Mark>,
     },
@@ -214,7 +215,7 @@ pub enum Message {
     Piece(Box<Piece>),
     /// A finalization from its collector, and those to whom the recipient must pass it on.
     Relay {
-        quorum: Quorum,
+        certified: CertifiedBallot,
         relay_to: Vec<ValidatorId>,
     },
 }

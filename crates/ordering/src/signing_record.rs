@@ -4,7 +4,7 @@
 //! has an honest voter among them, so its parent is that batch or of a later view, and by induction
 //! it descends from `v`. Leaders, timeouts and nullify votes play no part in this.
 
-use crate::{Proposal, Quorum};
+use crate::{CertifiedBallot, Proposal};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct SigningRecord {
     pub voted: u64,
     /// Certifies the batch of the last finalize vote, or a later one. It also proves to this node
     /// and its peers how far the log had come, whatever became of their data folders.
-    pub lock: Option<Quorum>,
+    pub lock: Option<CertifiedBallot>,
 }
 
 impl SigningRecord {
@@ -22,7 +22,8 @@ impl SigningRecord {
     }
 
     pub(crate) fn may_notarize(&self, proposal: &Proposal) -> bool {
-        let (ballot, batch_of) = (proposal.ballot(), |quorum: &Quorum| quorum.ballot.header);
+        let (ballot, batch_of) =
+            (proposal.ballot(), |certified: &CertifiedBallot| certified.ballot.header);
         // Voters that lost their records can have notarized two batches in the view of the lock.
         let is_on_lock = proposal.parent.as_ref().map(batch_of) == self.lock.as_ref().map(batch_of);
         let keeps_lock = ballot.parent_view > self.locked_view()
@@ -36,7 +37,7 @@ impl SigningRecord {
     }
 
     /// Takes on further limits, which is always safe.
-    pub fn raise(&mut self, voted: u64, lock: Option<&Quorum>) {
+    pub fn raise(&mut self, voted: u64, lock: Option<&CertifiedBallot>) {
         self.voted = self.voted.max(voted);
         if let Some(lock) = lock.filter(|lock| lock.ballot.view > self.locked_view()) {
             self.lock = Some(lock.clone());

@@ -6,7 +6,7 @@ use lattice_link::{
 };
 use std::time::Duration;
 
-// Giving up on a leader. `overlay/timeouts.rs` adds what the node measures.
+// Giving up on a leader. `replica/timeouts.rs` adds what the node measures.
 
 /// While a leader waits for votes. Three showings fit in a silence, so two may be lost.
 pub const LIFE_SHOWN_EVERY: Duration = ms(450);

@@ -16,7 +16,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use lattice_ledger::{Refusal, Standing};
+use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
 use tokio::time::{Instant, timeout_at};
@@ -77,45 +77,47 @@ async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answ
         let is_by_its_key = |logged_us| api.is_by_producer_at(&history, &signed, logged_us);
         let is_logged = life_of(&history, block)?.map(|life_us| is_by_its_key(*life_us.start()));
         return match is_logged.transpose()? {
-            Some(true) => receipt(block, Some(Standing::Repeat)),
+            Some(true) => receipt(block, Some(Admissibility::Repeat)),
             _ => Err(refusal),
         };
     }
     // The ledger forgets old slots, and the archive does not.
-    let standing = match history.find(block.shard, block.slot)? {
+    let admissibility = match history.find(block.shard, block.slot)? {
         Some(verdict) => Some(standing_of_block(&verdict, block)),
         None => settle(api, history, entry, deadline).await?,
     };
-    receipt(block, standing)
+    receipt(block, admissibility)
 }
 
 async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> Answer {
     let (entry, report) = (Entry::Report(signed), signed.message);
     let history = api.growing_history()?;
     let verdict = history.find(report.block.shard, report.block.slot)?;
-    let mut standing = verdict.map(|verdict| standing_in_closed_slot(Some(&verdict), &report));
+    let mut admissibility =
+        verdict.map(|verdict| admissibility_in_closed_slot(Some(&verdict), &report));
     if let Err(refusal) = authenticate(&history, &entry) {
         // A replaced key gets nothing more counted, but hears what became of its report.
-        let standing = standing.unwrap_or_else(|| history.ledger().standing(&entry));
+        let admissibility = admissibility.unwrap_or_else(|| history.ledger().admissibility(&entry));
         let open = history.ledger().open_block(report.block.shard, report.block.slot);
         // An objection that the ledger keeps for the backing has yet to count, under any key.
         let is_held = open.is_some_and(|open| open.holds(&signed));
-        return match life_of(&history, report.block)?.filter(|_| is_held || is_over(standing)) {
+        return match life_of(&history, report.block)?.filter(|_| is_held || is_over(admissibility))
+        {
             Some(life_us) if history.is_by_a_holder(report.validator, &signed, &life_us)? => {
-                receipt(report.block, (!is_held).then_some(standing))
+                receipt(report.block, (!is_held).then_some(admissibility))
             }
             _ => Err(refusal),
         };
     }
-    if standing.is_none() {
-        standing = settle(api, history, entry, deadline).await?;
+    if admissibility.is_none() {
+        admissibility = settle(api, history, entry, deadline).await?;
         // The block closed while this report waited, and a copy of it may have counted first.
-        if standing == Some(Standing::Late) {
+        if admissibility == Some(Admissibility::Late) {
             let verdict = History::of(&api.node).find(report.block.shard, report.block.slot)?;
-            standing = Some(standing_in_closed_slot(verdict.as_ref(), &report));
+            admissibility = Some(admissibility_in_closed_slot(verdict.as_ref(), &report));
         }
     }
-    receipt(report.block, standing)
+    receipt(report.block, admissibility)
 }
 
 /// The answer to a rightly signed entry whose slot has its verdict. That needs no ledger.
@@ -127,15 +129,15 @@ pub fn closed_receipt(history: &Proved, entry: &Entry) -> Result<Option<Receipt>
     };
     let verdict =
         history.find(block.shard, block.slot)?.filter(|_| authenticate(history, entry).is_ok());
-    let standing = verdict.map(|verdict| match report {
-        Some(report) => standing_in_closed_slot(Some(&verdict), report),
+    let admissibility = verdict.map(|verdict| match report {
+        Some(report) => admissibility_in_closed_slot(Some(&verdict), report),
         None => standing_of_block(&verdict, block),
     });
-    standing.map(|standing| receipt(block, Some(standing))).transpose()
+    admissibility.map(|admissibility| receipt(block, Some(admissibility))).transpose()
 }
 
-fn standing_of_block(verdict: &Verdict, block: BlockRef) -> Standing {
-    if verdict.block() == block { Standing::Repeat } else { Refusal::OtherBlock.into() }
+fn standing_of_block(verdict: &Verdict, block: BlockRef) -> Admissibility {
+    if verdict.block() == block { Admissibility::Repeat } else { Refusal::OtherBlock.into() }
 }
 
 /// By the keys in force.
@@ -153,24 +155,27 @@ fn life_of(history: &History, block: BlockRef) -> Result<Option<RangeInclusive<u
     Ok(verdict.map(|verdict| verdict.logged_us..=verdict.closed_us))
 }
 
-fn is_over(standing: Standing) -> bool {
-    matches!(standing, Standing::Repeat | Standing::Conflicting | Standing::Late)
+fn is_over(admissibility: Admissibility) -> bool {
+    matches!(
+        admissibility,
+        Admissibility::Repeat | Admissibility::Conflicting | Admissibility::Late
+    )
 }
 
-fn may_change(standing: Standing) -> bool {
-    standing.may_count() || standing == Standing::UnknownBlock
+fn may_change(admissibility: Admissibility) -> bool {
+    admissibility.may_count() || admissibility == Admissibility::UnknownBlock
 }
 
 /// The ledger calls a report late in any slot that takes no more blocks, even one that it gave up
 /// unused. Only a dispute's verdict says which reports counted.
-fn standing_in_closed_slot(verdict: Option<&Verdict>, report: &Report) -> Standing {
-    let Some(verdict) = verdict else { return Standing::UnknownBlock };
+fn admissibility_in_closed_slot(verdict: Option<&Verdict>, report: &Report) -> Admissibility {
+    let Some(verdict) = verdict else { return Admissibility::UnknownBlock };
     let counted = verdict.reports.iter().find(|counted| counted.validator == report.validator);
     match counted.map(Evidence::reading) {
         _ if verdict.block() != report.block => Refusal::OtherBlock.into(),
-        Some(reading) if reading == report.reading => Standing::Repeat,
-        Some(_) => Standing::Conflicting,
-        None => Standing::Late,
+        Some(reading) if reading == report.reading => Admissibility::Repeat,
+        Some(_) => Admissibility::Conflicting,
+        None => Admissibility::Late,
     }
 }
 
@@ -180,39 +185,39 @@ async fn settle(
     history: History,
     entry: Entry,
     deadline: Instant,
-) -> Result<Option<Standing>, ErrorBody> {
+) -> Result<Option<Admissibility>, ErrorBody> {
     // Anyone can replay a signed entry, so what is already settled never reaches the node's thread.
-    let standing = history.ledger().standing(&entry);
-    if !may_change(standing) && !history.ledger().wants(&entry) {
-        return Ok(Some(standing));
+    let admissibility = history.ledger().admissibility(&entry);
+    if !may_change(admissibility) && !history.ledger().wants(&entry) {
+        return Ok(Some(admissibility));
     }
     drop(history);
     let settled = async {
-        let standing =
+        let admissibility =
             api.node.submit(entry).await.map_err(|busy| ErrorCode::Busy.because(busy))?;
         // The node answers before it shows the height, and at an era's end a whole height before.
-        if standing == Standing::Admissible || !may_change(standing) {
-            shown(api, |history| !may_change(history.ledger().standing(&entry))).await;
+        if admissibility == Admissibility::Admissible || !may_change(admissibility) {
+            shown(api, |history| !may_change(history.ledger().admissibility(&entry))).await;
         }
-        Ok(standing)
+        Ok(admissibility)
     };
     timeout_at(deadline, settled).await.ok().transpose()
 }
 
-fn receipt(block: BlockRef, standing: Option<Standing>) -> Result<Receipt, ErrorBody> {
+fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Receipt, ErrorBody> {
     let fail = |code: ErrorCode, cause: &dyn Display| {
         code.because(format!("shard {}, slot {}: {cause}", block.shard, block.slot))
     };
-    let conflicting = standing == Some(Standing::Conflicting);
-    let status = match standing {
+    let conflicting = admissibility == Some(Admissibility::Conflicting);
+    let status = match admissibility {
         None => Outcome::Pending,
-        Some(Standing::Admissible) => Outcome::Counted,
-        Some(Standing::Repeat | Standing::Conflicting) => Outcome::Repeat,
-        Some(Standing::Late) => Outcome::Late,
-        Some(Standing::UnknownBlock) => {
+        Some(Admissibility::Admissible) => Outcome::Counted,
+        Some(Admissibility::Repeat | Admissibility::Conflicting) => Outcome::Repeat,
+        Some(Admissibility::Late) => Outcome::Late,
+        Some(Admissibility::UnknownBlock) => {
             return Err(fail(ErrorCode::UnknownBlock, &"no block is in the log"));
         }
-        Some(Standing::Refused(refusal)) => {
+        Some(Admissibility::Refused(refusal)) => {
             let code = match refusal {
                 Refusal::OtherBlock => ErrorCode::SlotTaken,
                 Refusal::ShardBusy | Refusal::ShardInDebt => ErrorCode::Busy,
@@ -241,7 +246,7 @@ mod tests {
     fn a_report_is_late_only_if_its_block_has_a_verdict() {
         let verdict = verdict(0, 0);
         let report = valid(0, Role::Checker, 1).report(verdict.block()).message;
-        assert_eq!(standing_in_closed_slot(Some(&verdict), &report), Standing::Late);
-        assert_eq!(standing_in_closed_slot(None, &report), Standing::UnknownBlock);
+        assert_eq!(admissibility_in_closed_slot(Some(&verdict), &report), Admissibility::Late);
+        assert_eq!(admissibility_in_closed_slot(None, &report), Admissibility::UnknownBlock);
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{
     Cause,
-    wire::{Answer, Line, Reply, Request},
+    wire::{Answer, Reply, Request, WorkerSocket},
 };
 use crate::procfs;
 use rustix::{
@@ -31,14 +31,14 @@ pub struct Death {
 /// Dropping it ends the worker, and all that the worker has started.
 pub struct Process {
     child: Child,
-    line: Line,
+    line: WorkerSocket,
     is_ended: bool,
     pub cpu_ns: u64,
 }
 
 impl Process {
     pub fn start(mut command: Command) -> io::Result<Self> {
-        let (line, theirs) = Line::pair()?;
+        let (line, theirs) = WorkerSocket::pair()?;
         set_socket_timeout(&line.0, Timeout::Recv, Some(LOOK))?;
         // In a group of its own, it does not get the Ctrl-C that is meant for the node.
         let child = command.stdin(theirs).process_group(0).spawn()?;

@@ -1,6 +1,6 @@
 //! The worker's side: it confines itself, and then times its executor for one lane.
 
-use super::wire::{Line, Reply, Request, RunId, clipped};
+use super::wire::{Reply, Request, RunId, WorkerSocket, clipped};
 use crate::{Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, procfs, thread::NICENESS};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::{
@@ -20,7 +20,7 @@ const LOOKS_BEFORE_A_PROBE: usize = 25;
 
 /// Serves the lane whose [`Isolated`](super::Isolated) started this process, until it is gone.
 pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
-    let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
+    let mut line = WorkerSocket(io::stdin().as_fd().try_clone_to_owned()?.into());
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     confine(E::MEMORY_LIMIT)?;
     // This fails if the node died too early for the kernel to be told to end the worker with it.
@@ -54,7 +54,7 @@ fn lower(resource: Resource, limit: u64) -> io::Result<()> {
     Ok(process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?)
 }
 
-fn answer(line: &mut Line, reply: Reply) -> io::Result<()> {
+fn answer(line: &mut WorkerSocket, reply: Reply) -> io::Result<()> {
     line.send(&(reply, Clock::Process.now().as_nanos() as u64))
 }
 
@@ -89,7 +89,7 @@ impl<E: Executor> Desk<E> {
         Ok(Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO })
     }
 
-    fn work(mut self, line: &mut Line) -> io::Result<()> {
+    fn work(mut self, line: &mut WorkerSocket) -> io::Result<()> {
         // What the executor does in the background as it starts is no block's work.
         settle(usize::MAX)?;
         let (probe_ns, test_block) = (self.stopwatch.probe(), self.stopwatch.test_block());

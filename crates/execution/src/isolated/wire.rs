@@ -63,9 +63,9 @@ pub fn clipped(text: impl Display) -> String {
 }
 
 /// One end of a socket that keeps packets whole, and tells when the other end is gone.
-pub struct Line(pub File);
+pub struct WorkerSocket(pub File);
 
-impl Line {
+impl WorkerSocket {
     pub fn pair() -> io::Result<(Self, OwnedFd)> {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;

@@ -8,7 +8,7 @@ use crate::{
     witness::Deed,
 };
 use anyhow::{Result, bail, ensure};
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{ValidatorId, VoteKind, era_of};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -140,8 +140,13 @@ impl Conduct {
     }
 
     /// A finalization rests on votes that were really sent, by a quorum that was really up.
-    pub fn check_backing(&self, plan: &Plan, set: &Set, finalization: &Quorum) -> Result<()> {
-        let Quorum { ballot, certificate } = finalization;
+    pub fn check_backing(
+        &self,
+        plan: &Plan,
+        set: &Set,
+        finalization: &CertifiedBallot,
+    ) -> Result<()> {
+        let CertifiedBallot { ballot, certificate } = finalization;
         for signer in certificate.signers.iter().filter(|&signer| !plan.is_liar(signer)) {
             let has_voted = self.cast.contains(&(signer, *ballot));
             ensure!(has_voted, "quorum: validator {signer} never sent {ballot:?}");

@@ -10,7 +10,7 @@ use crate::{
 use anyhow::{Context, Result, ensure};
 use lattice_link::Link;
 use lattice_node::Message;
-use lattice_ordering::{self as ordering, Quorum};
+use lattice_ordering::{self as ordering, CertifiedBallot};
 use lattice_protocol::{Committee, Verdict};
 use lattice_store::StoreError;
 use std::{sync::Arc, time::Duration};
@@ -22,7 +22,7 @@ pub fn check_durable(
     operator: Operator,
     committee: Arc<Committee>,
     drive: Drive,
-    finalization: &Quorum,
+    finalization: &CertifiedBallot,
     (verdicts, final_before): (&[Verdict], u64),
 ) -> Result<()> {
     let signer = operator.seat;
@@ -32,7 +32,7 @@ pub fn check_durable(
     let peer =
         seats.at_rank(seats.rank_of(signer).context("quorum: a vacant seat has signed")? + 1);
     let (mut socket, cable) = MemorySocket::new();
-    let message = Message::Ordering(ordering::Message::Quorum(finalization.clone()));
+    let message = Message::Ordering(ordering::Message::Certified(finalization.clone()));
     let (secret, now) = (keys.holder(&committee, peer), tokio::time::Instant::now());
     let mut link = Link::new(committee.clone(), secret, peer, 0, now);
     link.send(&[signer], message.encode(), &mut socket);

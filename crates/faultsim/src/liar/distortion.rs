@@ -2,13 +2,13 @@
 
 use super::Liar;
 use lattice_node::{Fetch, Fetched, Item, Message, Piece};
-use lattice_ordering::{self as ordering, Ballot, Mark, Progress, Standing};
+use lattice_ordering::{self as ordering, Ballot, Credence, Mark, Progress};
 use lattice_protocol::{Entry, HexBytes, Report, VoteKind};
 use lattice_testnet::conduct::false_version;
 use rand::{RngExt, seq::IndexedRandom};
 
-const STANDINGS: [Standing; 5] =
-    [Standing::First, Standing::Doubtful, Standing::Own, Standing::Intact, Standing::Sure];
+const CREDENCES: [Credence; 5] =
+    [Credence::First, Credence::Doubtful, Credence::Own, Credence::Intact, Credence::Sure];
 
 impl Liar {
     pub(super) fn forge(&mut self, mut message: Message) -> Message {
@@ -16,9 +16,9 @@ impl Liar {
             Message::Ordering(ordering::Message::Vote(vote)) => {
                 vote.signature = self.signer.vote(Ballot::nullify(u64::MAX)).signature;
             }
-            Message::Ordering(ordering::Message::Quorum(quorum)) => {
-                quorum.ballot = Ballot { kind: VoteKind::Finalize, ..quorum.ballot };
-                quorum.ballot.header.0[0] ^= 1;
+            Message::Ordering(ordering::Message::Certified(certified)) => {
+                certified.ballot = Ballot { kind: VoteKind::Finalize, ..certified.ballot };
+                certified.ballot.header.0[0] ^= 1;
             }
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
                 proposal.ballot.signature.0[0] ^= 1;
@@ -43,15 +43,15 @@ impl Liar {
         match &mut message {
             Message::Ordering(ordering::Message::Answer {
                 progress,
-                quorums,
-                standing,
+                certificates,
+                credence,
                 mark,
                 ..
             }) => {
-                *standing = *STANDINGS.choose(&mut self.rng).expect("standings");
+                *credence = *CREDENCES.choose(&mut self.rng).expect("credences");
                 *mark = Some(Mark { voted: u64::MAX, tag: mark.map_or([0; 16], |own| own.tag) });
                 let view = if coin { 1 } else { u64::MAX };
-                (*progress, *quorums) =
+                (*progress, *certificates) =
                     (Progress { view, notarized: view - 1, finalized: view - 1 }, Vec::new());
             }
             Message::Fetched(Fetched { piece, .. }) if self.rng.random_bool(0.1) => *piece = None,
@@ -115,8 +115,8 @@ impl Liar {
             4 => ordering::Message::Answer {
                 nonce: other,
                 progress,
-                quorums: Vec::new(),
-                standing: Standing::Sure,
+                certificates: Vec::new(),
+                credence: Credence::Sure,
                 mark: None,
             },
             5 => return fetch(Item::Batches { newest: digest, above: view }),

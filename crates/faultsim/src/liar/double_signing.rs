@@ -2,7 +2,7 @@
 
 use super::{Liar, Sends};
 use lattice_node::Message;
-use lattice_ordering::{self as ordering, Ballot, Batch, Quorum, Vote};
+use lattice_ordering::{self as ordering, Ballot, Batch, CertifiedBallot, Vote};
 use lattice_protocol::{Certificate, Digest, HexBytes, ValidatorId, VoteKind, VoteSignature};
 use rand::RngExt;
 use std::collections::BTreeMap;
@@ -21,8 +21,8 @@ impl Liar {
             {
                 self.signer.make_rival(proposal);
             }
-            Message::Ordering(ordering::Message::Quorum(quorum)) => {
-                to.retain(|&peer| quorum.certificate.signers.contains(peer));
+            Message::Ordering(ordering::Message::Certified(certified)) => {
+                to.retain(|&peer| certified.certificate.signers.contains(peer));
             }
             _ => {}
         }
@@ -89,8 +89,8 @@ impl Liar {
             |&liar| (liar, ballot.sign(self.keys.network(), self.keys.secret(liar)).signature);
         let votes: Vec<_> = votes.clone().into_iter().chain(gang.iter().map(sign)).collect();
         if let Some(certificate) = Certificate::aggregate(&votes) {
-            let quorum = ordering::Message::Quorum(Quorum { ballot, certificate });
-            let sends = self.double_sign(self.others(), Message::Ordering(quorum));
+            let certified = ordering::Message::Certified(CertifiedBallot { ballot, certificate });
+            let sends = self.double_sign(self.others(), Message::Ordering(certified));
             self.waiting.extend(sends);
         }
     }

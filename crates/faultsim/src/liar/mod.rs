@@ -168,7 +168,7 @@ impl Liar {
     }
 
     fn play(&mut self, trick: Trick, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Answer, Piece, Proposal, Quorum, Ticket};
+        use ordering::Message::{Answer, Certified, Piece, Proposal, Ticket};
         let is_piece = matches!(message, Message::Ordering(Piece(_)));
         let trick = if is_piece { trick.with_pieces() } else { trick };
         let message = match (trick, message) {
@@ -177,7 +177,7 @@ impl Liar {
             (
                 Trick::Withhold,
                 message @ Message::Ordering(
-                    Quorum(_) | Proposal { .. } | Piece(_) | Answer { .. } | Ticket(_),
+                    Certified(_) | Proposal { .. } | Piece(_) | Answer { .. } | Ticket(_),
                 ),
             ) => return vec![(self.some_of(to), message)],
             (Trick::Misrelay, message) => return self.misrelay(to, message),

@@ -51,7 +51,7 @@ mod tests {
     use crate::{
         Millis, Outcome, Plan, Summary,
         liar::{Lies, Trick},
-        network::{Line, Weather},
+        network::{LineFault, Weather},
         plan::{FOR_GOOD, Fault, Traffic},
         run,
         tests::plan,
@@ -59,7 +59,7 @@ mod tests {
 
     /// Leaders cut their proposals for either of these.
     fn thin_lines_and_loss() -> [Vec<(Millis, Fault)>; 2] {
-        let line = Line::Thin { kbit_s: 4000, queue: 25 };
+        let line = LineFault::Thin { kbit_s: 4000, queue: 25 };
         let lines = (0..16).map(|machine| (0, Fault::Line { machine, line, lasts: FOR_GOOD }));
         let weather = Weather { loss: 0.05, delay: 50, jitter: 20, ..Weather::default() };
         [lines.collect(), vec![(0, Fault::Weather(weather))]]

@@ -16,10 +16,10 @@ const COPIES: usize = 800;
 impl Liar {
     /// Some get it now, and the others when it may do the most harm.
     pub(super) fn hoard(&mut self, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Piece, Proposal, Quorum, Ticket};
+        use ordering::Message::{Certified, Piece, Proposal, Ticket};
         let is_hoarded = matches!(
             message,
-            Message::Ordering(Proposal { .. } | Piece(_) | Quorum(_) | Ticket(_))
+            Message::Ordering(Proposal { .. } | Piece(_) | Certified(_) | Ticket(_))
         );
         if !is_hoarded || self.rng.random() {
             return vec![(to, message)];
@@ -63,19 +63,21 @@ pub(super) fn blinker(mut message: Message) -> Option<Message> {
         let is_chosen = !Digest::of(&[&term_of(view).to_be_bytes()]).0[0].is_multiple_of(4);
         is_chosen && view % TERM_VIEWS == TERM_VIEWS - 1
     };
-    let is_news = |quorum: &ordering::Quorum| {
-        quorum.ballot.kind != VoteKind::Nullify && is_skipped(quorum.ballot.view)
+    let is_news = |certified: &ordering::CertifiedBallot| {
+        certified.ballot.kind != VoteKind::Nullify && is_skipped(certified.ballot.view)
     };
     match &mut message {
-        Message::Ordering(ordering::Message::Quorum(quorum)) if is_news(quorum) => return None,
+        Message::Ordering(ordering::Message::Certified(certified)) if is_news(certified) => {
+            return None;
+        }
         Message::Ordering(ordering::Message::Proposal { proposal, .. })
             if proposal.parent.as_ref().is_some_and(is_news) =>
         {
             return None;
         }
         // A leader does not propose until enough have answered its poll.
-        Message::Ordering(ordering::Message::Answer { quorums, .. }) => {
-            quorums.retain(|quorum| !is_news(quorum));
+        Message::Ordering(ordering::Message::Answer { certificates, .. }) => {
+            certificates.retain(|certified| !is_news(certified));
         }
         _ => {}
     }

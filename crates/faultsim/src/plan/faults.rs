@@ -4,7 +4,7 @@ use super::{Aftermath, Crash, Fault, Host, Moment, Style};
 use crate::{
     Millis, Rng,
     keys::quorum_of,
-    network::{Cut, Line, Weather},
+    network::{Cut, LineFault, Weather},
     witness::Fuse,
 };
 use lattice_protocol::VoteKind;
@@ -211,9 +211,9 @@ impl<'a> Draw<'a> {
     pub(super) fn bad_lines(&mut self, lasts: Millis) {
         let (kbit_s, mtu) = (self.pick(&[512, 512, 2000]), self.pick(&[1280, 1420]));
         let (line, machines) = match self.rng.random_range(0..5) {
-            0 | 1 => (Line::Thin { kbit_s, queue: 200 }, self.some_machines()),
-            2 | 3 => (Line::Narrow { mtu }, self.some_machines()),
-            _ => (Line::Replayed { per_ms: self.pick(&[1, 20]) }, vec![self.machine()]),
+            0 | 1 => (LineFault::Thin { kbit_s, queue: 200 }, self.some_machines()),
+            2 | 3 => (LineFault::Narrow { mtu }, self.some_machines()),
+            _ => (LineFault::Replayed { per_ms: self.pick(&[1, 20]) }, vec![self.machine()]),
         };
         machines.into_iter().for_each(|machine| self.add(Fault::Line { machine, line, lasts }));
     }

@@ -26,7 +26,7 @@ use crate::{
     keys::{SEEDED_VERSION, fault_budget, quorum_of},
     liar::{Lies, Trick},
     load::Kind,
-    network::{Cut, Line, Weather},
+    network::{Cut, LineFault, Weather},
     witness::Fuse,
 };
 use faults::Draw;
@@ -127,7 +127,7 @@ pub enum Fault {
     },
     Line {
         machine: usize,
-        line: Line,
+        line: LineFault,
         lasts: Millis,
     },
     Pause {

@@ -7,7 +7,7 @@ use crate::{
     Millis, Outcome, Plan, Summary,
     keys::quorum_of,
     load::Kind,
-    network::{Line, Weather},
+    network::{LineFault, Weather},
     plan::{FOR_GOOD, Fault, Traffic},
     run,
 };
@@ -70,13 +70,13 @@ fn with_heavy_loss() {
 #[test]
 fn with_bridged_sides_on_narrow_lines() {
     let narrow =
-        |machine| Fault::Line { machine, line: Line::Narrow { mtu: 1280 }, lasts: FOR_GOOD };
+        |machine| Fault::Line { machine, line: LineFault::Narrow { mtu: 1280 }, lasts: FOR_GOOD };
     assert_in_time(|size| (0..size.into()).map(narrow).chain([bridged(size)]).collect());
 }
 
 /// The schedule of `python -m lab.hardship`. Each of two shards is as hot as its one.
 fn disks_and_links(seed: u64, kbit_s: u64) -> Plan {
-    let thin = Line::Thin { kbit_s, queue: 5000 };
+    let thin = LineFault::Thin { kbit_s, queue: 5000 };
     let lossy =
         Weather { loss: 0.03, duplication: 0.05, delay: 250, jitter: 100, ..<_>::default() };
     let mut faults = vec![

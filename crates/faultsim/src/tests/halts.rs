@@ -3,7 +3,7 @@
 use super::{crash, plan};
 use crate::{
     Outcome, Plan,
-    network::{Line, Weather},
+    network::{LineFault, Weather},
     plan::{Aftermath, FOR_GOOD, Fault, Reform, Style, Traffic},
     run,
 };
@@ -48,7 +48,7 @@ fn a_handover_goes_round_a_ring_in_which_several_in_a_row_have_missed_it() {
 
 /// A queue holds three datagrams, and a line needs several round trips for a proposal's burst.
 fn forty_on_thin_lines() -> Plan {
-    let line = Line::Thin { kbit_s: 1000, queue: 25 };
+    let line = LineFault::Thin { kbit_s: 1000, queue: 25 };
     let weather = Weather { loss: 0.03, delay: 60, jitter: 40, ..Weather::default() };
     let lines = (0..40).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
     let faults = lines.chain([Fault::Weather(weather)]).map(|fault| (10_000, fault)).collect();

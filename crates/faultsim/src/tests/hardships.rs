@@ -3,7 +3,7 @@
 use super::{crash, plan};
 use crate::{
     Millis, Outcome, Plan,
-    network::{Line, Weather},
+    network::{LineFault, Weather},
     plan::{Aftermath, FOR_GOOD, Fault, Reform, Style, Traffic},
     run,
 };
@@ -67,9 +67,9 @@ fn two_sides_reach_each_other_only_through_one_machine() {
 #[test]
 fn an_empty_node_catches_up_over_a_bad_line() {
     for line in [
-        Line::Narrow { mtu: 1280 },
-        Line::Thin { kbit_s: 128, queue: 200 },
-        Line::Replayed { per_ms: 20 },
+        LineFault::Narrow { mtu: 1280 },
+        LineFault::Thin { kbit_s: 128, queue: 200 },
+        LineFault::Replayed { per_ms: 20 },
     ] {
         let faults = vec![
             (10_000, crash(0, Aftermath::EmptyFolder, FOR_GOOD)),
@@ -123,7 +123,7 @@ fn a_newcomer_on_a_slow_disk_is_the_last_of_a_quorum() {
 #[test]
 fn thin_lines_with_short_queues_carry_a_steady_load() {
     for queue in [50, 25] {
-        let line = Line::Thin { kbit_s: 1000, queue };
+        let line = LineFault::Thin { kbit_s: 1000, queue };
         let weather = Weather { loss: 0.03, delay: 250, jitter: 100, ..Weather::default() };
         let lines = (0..20).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
         let scenario = "traffic = { work = '20ms', hot_shards = 2, hot_slot = '1500ms' }".into();
@@ -149,7 +149,7 @@ fn repairs_on_a_slow_disk_that_is_needed_hold_up_no_vote() {
 /// The others are a quorum, so each term is over before it has heard of it and answered.
 #[test]
 fn blocks_that_are_sent_to_a_validator_on_a_long_line_keep_their_minute() {
-    let far = Fault::Line { machine: 45, line: Line::Long { delay: 1200 }, lasts: FOR_GOOD };
+    let far = Fault::Line { machine: 45, line: LineFault::Long { delay: 1200 }, lasts: FOR_GOOD };
     let traffic = Traffic { lasts: 60_000, ..Traffic::default() };
     let plan = Plan { healed: (0..46).collect(), traffic, ..lasting(46, [far]) };
     let waited_ms = run(&plan).unwrap().longest_wait_ms;

@@ -5,7 +5,7 @@ use super::{deadlines::assert_not_late, plan};
 use crate::{
     Millis, Plan,
     liar::{Lies, Trick::*},
-    network::{Line::Thin, Weather},
+    network::{LineFault::Thin, Weather},
     plan::{Aftermath::*, Crash, FOR_GOOD, Fault, Moment, Reform::*, Style, Traffic},
     run,
 };

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Class, OffenceKind, Refusal, Standing, Vote};
+use lattice_ledger::{Admissibility, AlarmKind, Class, OffenceKind, Refusal, Vote};
 use lattice_protocol::*;
 
 #[test]
@@ -7,19 +7,25 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
     let mut net = Net::new(9, 1, 2);
     let entry = |slot| Entry::Block(signed(block(0, slot)));
     let rival = Block { units: 2, ..block(0, 0) };
-    let standings = net.log(&[entry(0), entry(0), Entry::Block(signed(rival))]).standings;
-    assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
+    let admissions = net.log(&[entry(0), entry(0), Entry::Block(signed(rival))]).admissions;
+    assert_eq!(
+        admissions,
+        [Admissibility::Admissible, Admissibility::Repeat, Refusal::OtherBlock.into()]
+    );
     assert_eq!(net.log_one(report(0, rival.reference(), valid(1))), Refusal::OtherBlock.into());
 
     net.wait(300);
-    assert_eq!(net.log_one(entry(0)), Standing::Repeat);
+    assert_eq!(net.log_one(entry(0)), Admissibility::Repeat);
     for slot in 1..200 {
-        assert_eq!(net.log_one(entry(slot)), Standing::Admissible);
+        assert_eq!(net.log_one(entry(slot)), Admissibility::Admissible);
         net.wait(300);
     }
     assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld(200).into());
-    assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Standing::Late);
-    assert_eq!(net.log_one(report(0, block(0, 200).reference(), valid(1))), Standing::UnknownBlock);
+    assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Admissibility::Late);
+    assert_eq!(
+        net.log_one(report(0, block(0, 200).reference(), valid(1))),
+        Admissibility::UnknownBlock
+    );
 }
 
 #[test]
@@ -27,12 +33,15 @@ fn a_flooding_shard_waits_and_others_do_not() {
     let mut net = Net::new(30, 1, 2);
     let flood: Vec<_> = (0..66).map(|slot| Entry::Block(signed(block(0, slot)))).collect();
     let effects = net.log(&flood);
-    assert_eq!(effects.standings[64..], [Refusal::ShardBusy.into(); 2]);
+    assert_eq!(effects.admissions[64..], [Refusal::ShardBusy.into(); 2]);
     assert_eq!(effects.alarms[0].kind, AlarmKind::Overloaded);
-    assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Standing::Admissible);
+    assert_eq!(net.log_one(Entry::Block(signed(block(1, 0)))), Admissibility::Admissible);
     assert_eq!(net.wait(290).verdicts, []);
     net.report_all(&net.checkers(effects.logged[0]), effects.logged[0], valid(400));
-    assert_eq!(net.log(&flood[64..]).standings, [Standing::Admissible, Refusal::ShardBusy.into()]);
+    assert_eq!(
+        net.log(&flood[64..]).admissions,
+        [Admissibility::Admissible, Refusal::ShardBusy.into()]
+    );
 }
 
 #[test]
@@ -82,7 +91,7 @@ fn outside_a_dispute_a_report_approves_or_objects() {
     ] {
         assert_eq!(net.log_one(report(validator, block, reading)), refusal.into());
     }
-    assert_eq!(net.log_one(report(checker, block, valid(3000))), Standing::Admissible);
+    assert_eq!(net.log_one(report(checker, block, valid(3000))), Admissibility::Admissible);
 }
 
 #[test]
@@ -109,9 +118,12 @@ fn a_pass_is_no_report() {
     let first = net.order(block)[0];
     let entries = [pass(first, block), unable(first, block), report(first, block, valid(400))];
     for entry in entries {
-        assert_eq!([entry; 2].map(|it| net.log_one(it)), [Standing::Admissible, Standing::Repeat]);
+        assert_eq!(
+            [entry; 2].map(|it| net.log_one(it)),
+            [Admissibility::Admissible, Admissibility::Repeat]
+        );
     }
-    assert_eq!(net.log_one(unable(first, block)), Standing::Late);
+    assert_eq!(net.log_one(unable(first, block)), Admissibility::Late);
 }
 
 #[test]
@@ -120,15 +132,18 @@ fn a_validators_first_reading_replaces_its_pass_and_is_no_report() {
     let block = net.submit();
     let entries = [pass(0, block), read(0, block, valid(1500))];
     for entry in entries {
-        assert_eq!([entry; 2].map(|it| net.log_one(it)), [Standing::Admissible, Standing::Repeat]);
+        assert_eq!(
+            [entry; 2].map(|it| net.log_one(it)),
+            [Admissibility::Admissible, Admissibility::Repeat]
+        );
     }
     assert_eq!(
-        net.log(&[read(0, block, valid(400)), unable(0, block)]).standings,
-        [Standing::Late; 2]
+        net.log(&[read(0, block, valid(400)), unable(0, block)]).admissions,
+        [Admissibility::Late; 2]
     );
     assert!(!net.open(block).has_reported(0) && net.ledger.offences().next().is_none());
 
-    assert_eq!(net.log_one(report(0, block, valid(400))), Standing::Admissible);
+    assert_eq!(net.log_one(report(0, block, valid(400))), Admissibility::Admissible);
     assert_eq!(net.open(block).vote(0), Vote::Slow);
     let wild = Reading { ratio_ppm: 0, ..valid(400) };
     assert_eq!(net.log_one(read(1, block, wild)), Refusal::RatioOutOfRange.into());
@@ -139,30 +154,33 @@ fn an_earlier_protocols_hint_counts_for_nothing() {
     let mut net = Net::new(4, 1, 1);
     let (block, cause) = (net.submit(), PassCause::Unsure { estimate_us: 400_000 });
     let hint = Entry::Pass(signed(Pass { validator: 0, block, cause }));
-    assert_eq!((net.ledger.standing(&hint), net.ledger.wants(&hint)), (Standing::Late, false));
+    assert_eq!(
+        (net.ledger.admissibility(&hint), net.ledger.wants(&hint)),
+        (Admissibility::Late, false)
+    );
 }
 
 #[test]
 fn a_further_hello_counts_after_a_silence_and_cannot_be_replayed() {
     let mut net = Net::new(9, 1, 2);
     net.wait(11);
-    assert_eq!(net.log_one(net.hello(0, PROBE_NS)), Standing::Repeat);
+    assert_eq!(net.log_one(net.hello(0, PROBE_NS)), Admissibility::Repeat);
     net.wait(1);
     let hello = net.hello(0, PROBE_NS);
-    assert_eq!(net.log_one(hello), Standing::Admissible);
+    assert_eq!(net.log_one(hello), Admissibility::Admissible);
     net.wait(60);
-    assert_eq!(net.log_one(hello), Standing::Repeat);
+    assert_eq!(net.log_one(hello), Admissibility::Repeat);
 }
 
 #[test]
 fn a_second_version_is_kept_as_evidence_once_and_never_counted() {
     let mut net = Net::new(9, 2, 3);
     let (block, backers, _) = net.disputed(Class::Bad);
-    assert_eq!(net.log_one(report(backers[0], block, valid(400))), Standing::Repeat);
+    assert_eq!(net.log_one(report(backers[0], block, valid(400))), Admissibility::Repeat);
 
     let second = report(backers[0], block, timeout());
     assert!(net.ledger.wants(&second));
-    assert_eq!(net.log_one(second), Standing::Conflicting);
+    assert_eq!(net.log_one(second), Admissibility::Conflicting);
     assert!(!net.ledger.wants(&second) && !net.ledger.wants(&report(backers[0], block, valid(7))));
     assert_eq!(net.open(block).report_by(backers[0]).unwrap().reading(), valid(400));
     let offence = net.ledger.offences().next().unwrap();
@@ -180,7 +198,7 @@ fn a_wild_ratio_is_refused_and_kept_as_evidence() {
         assert_eq!(net.log_one(with_ratio(ratio_ppm)), Refusal::RatioOutOfRange.into());
     }
     assert!(net.ledger.offences().map(|offence| offence.kind).eq([OffenceKind::RefusedRatio]));
-    assert_eq!(net.log_one(with_ratio(100_000)), Standing::Admissible);
+    assert_eq!(net.log_one(with_ratio(100_000)), Admissibility::Admissible);
 }
 
 #[test]
@@ -190,5 +208,5 @@ fn an_unfinished_report_must_refute_the_backers() {
     let validator = net.unreported(block)[0];
     let stopped_at = |ms| report(validator, block, reading(Finding::Unfinished, ms));
     assert_eq!(net.log_one(stopped_at(800)), Refusal::TooShallow.into());
-    assert_eq!(net.log_one(stopped_at(801)), Standing::Admissible);
+    assert_eq!(net.log_one(stopped_at(801)), Admissibility::Admissible);
 }

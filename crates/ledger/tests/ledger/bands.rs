@@ -1,7 +1,7 @@
 //! Where a band lies, and what counts inside it.
 
 use crate::harness::*;
-use lattice_ledger::{Band, Class, Lack, Refusal, Standing};
+use lattice_ledger::{Admissibility, Band, Class, Lack, Refusal};
 use lattice_protocol::*;
 
 fn short(low_us: u64, high_us: u64) -> Option<Band> {
@@ -34,9 +34,9 @@ fn a_guarded_report_counts_only_inside_a_fixed_band_and_is_never_an_offence() {
     for outside in [valid(282), valid(566), reading(Finding::Unfinished, 400), timeout(), wild] {
         assert_eq!(net.log_one(guarded(by, block, outside)), Refusal::OutsideBand.into());
     }
-    assert_eq!(net.log_one(guarded(by, block, valid(565))), Standing::Admissible);
+    assert_eq!(net.log_one(guarded(by, block, valid(565))), Admissibility::Admissible);
     for second in [guarded(by, block, valid(283)), report(by, block, valid(283))] {
-        assert_eq!(net.log_one(second), Standing::Conflicting);
+        assert_eq!(net.log_one(second), Admissibility::Conflicting);
     }
     assert_eq!(net.ledger.offences().count(), 0);
 }
@@ -49,7 +49,7 @@ fn a_bad_band_holds_any_report_without_an_upper_end_however_shallow() {
     assert_eq!(net.log_one(guarded(silent[0], block, valid(5000))), Refusal::OutsideBand.into());
     let inside = [reading(Finding::Unfinished, 1), reading(Finding::Invalid, 1), timeout()];
     for (&by, reading) in silent.iter().zip(inside) {
-        assert_eq!(net.log_one(guarded(by, block, reading)), Standing::Admissible);
+        assert_eq!(net.log_one(guarded(by, block, reading)), Admissibility::Admissible);
     }
 }
 

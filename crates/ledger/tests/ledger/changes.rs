@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Denial, INITIAL_STAKE, Refusal, Standing};
+use lattice_ledger::{Admissibility, Denial, INITIAL_STAKE, Refusal};
 use lattice_protocol::*;
 
 const DAY: u64 = 24 * 3600;
@@ -56,9 +56,9 @@ fn approved(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Petition {
 /// Logs it, and says what it was worth.
 pub fn propose(net: &mut Net, by: ValidatorId, changes: &[Change]) -> Result<Petition, Denial> {
     let motion = motion(net, by, changes);
-    let standing = net.ledger.wants_petition(&motion);
+    let admissibility = net.ledger.wants_petition(&motion);
     net.ledger.govern(1, std::slice::from_ref(&motion));
-    standing.map(|_| motion)
+    admissibility.map(|_| motion)
 }
 
 pub fn pass_motion(net: &mut Net, changes: &[Change]) {
@@ -97,10 +97,10 @@ fn a_newcomer_cannot_use_approvals_after_the_expiry_that_their_motion_names() {
     let mut net = Net::new(7, 1, 2);
     let changes = [seat(6, 0), Expiry { time_us: net.ledger.now_us() + 600 * SECOND }.into()];
     let arrival = arrivals(&approved(&mut net, 0, &changes)).remove(0);
-    for (seconds, standing) in [(599, Ok(true)), (1, Err(Denial::UnknownMotion))] {
+    for (seconds, admissibility) in [(599, Ok(true)), (1, Err(Denial::UnknownMotion))] {
         net.wait(seconds);
         net.ledger.govern(2, &[]);
-        assert_eq!(net.ledger.wants_petition(&arrival), standing);
+        assert_eq!(net.ledger.wants_petition(&arrival), admissibility);
     }
     assert!(matches!(propose(&mut net, 0, &changes), Err(Denial::Expired(_))));
 }
@@ -391,7 +391,7 @@ fn a_leaver_pays_for_its_reports_and_the_newcomer_only_for_its_own() {
     let (silent, rest) = net.silent(block).split_first().map(|(a, b)| (*a, b.to_vec())).unwrap();
     pass_motion(&mut net, &[seat(liars[0], 0), seat(silent, 1)]);
     net.ledger.govern(64, &[]);
-    assert_eq!(net.log_one(report(liars[0], block, timeout())), Standing::Conflicting);
+    assert_eq!(net.log_one(report(liars[0], block, timeout())), Admissibility::Conflicting);
     net.log(&[report(silent, block, valid(400))]);
 
     let verdict = net.report_all(&rest, block, timeout()).verdicts.remove(0);
@@ -424,7 +424,7 @@ fn a_newcomer_votes_for_itself_and_inherits_no_outvoted_vote() {
     pass_motion(&mut net, &[seat(0, 0), seat(1, 1)]);
     net.ledger.govern(64, &[]);
     let effects = net.read_all(&Vec::from_iter(0..30), block, valid(400));
-    assert_eq!(effects.standings[..2], [Standing::Admissible; 2]);
+    assert_eq!(effects.admissions[..2], [Admissibility::Admissible; 2]);
     assert_eq!((effects.accepted.len(), effects.outvoted), (1, vec![]));
 }
 
@@ -464,20 +464,24 @@ fn an_open_block_finishes_under_the_rules_that_it_was_logged_under() {
 fn a_key_that_scatters_blocks_runs_out_of_slots_and_the_next_is_told_of_free_ones() {
     let mut net = Net::new(4, 1, 1);
     let log = |net: &mut Net, slot| {
-        let standing = net.log_one(Entry::Block(signed(block(0, slot))));
+        let admissibility = net.log_one(Entry::Block(signed(block(0, slot))));
         // The block is given up as unchecked, which frees its place.
         net.ledger.apply(net.ledger.now_us() + 3600 * SECOND, first(Digest::default()), &[], &[]);
-        standing
+        admissibility
     };
     let mut slots = (0..).map(u32::reverse_bits);
     let mut scatter = |net: &mut Net| {
-        slots.by_ref().take(2048).filter(|&slot| log(net, slot) == Standing::Admissible).count()
+        slots
+            .by_ref()
+            .take(2048)
+            .filter(|&slot| log(net, slot) == Admissibility::Admissible)
+            .count()
     };
     assert!((0..32).any(|_| scatter(&mut net) == 0));
 
     pass_motion(&mut net, &[Change::Producer { shard: 0, key: identity(0).signing_key }]);
     net.ledger.govern(64, &[]);
-    let Standing::Refused(Refusal::SlotTooOld(free)) = log(&mut net, 0) else { panic!() };
-    assert!((free..free + 200).all(|slot| log(&mut net, slot) == Standing::Admissible));
+    let Admissibility::Refused(Refusal::SlotTooOld(free)) = log(&mut net, 0) else { panic!() };
+    assert!((free..free + 200).all(|slot| log(&mut net, slot) == Admissibility::Admissible));
     assert!(scatter(&mut net) > 0);
 }

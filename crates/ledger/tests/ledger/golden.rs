@@ -200,7 +200,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         ledger.govern(height.into(), &petitions(&ledger, height));
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
-        seen.extend(effects.standings.iter().map(|standing| format!("{standing:?}")));
+        seen.extend(effects.admissions.iter().map(|admissibility| format!("{admissibility:?}")));
         seen.extend(ledger.offences().map(|offence| format!("{:?}", offence.kind)));
         seen.extend(
             ledger.validators().iter().flat_map(|v| v.benched).map(|b| format!("{:?}", b.cause)),

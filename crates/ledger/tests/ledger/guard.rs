@@ -144,7 +144,7 @@ impl Play {
     fn note(&self, ledger: &Ledger, effects: &Effects, tally: &mut Tally) {
         let mut note =
             |what, happened: bool| *tally.entry(what).or_default() += usize::from(happened);
-        note("replayed outside a band", effects.standings.contains(&Refusal::OutsideBand.into()));
+        note("replayed outside a band", effects.admissions.contains(&Refusal::OutsideBand.into()));
         for (verdict, open) in effects.verdicts.iter().zip(&effects.closed) {
             let is_judged = verdict.reports.len() >= ledger.rules().quorum()
                 && verdict.reports.iter().any(|report| report.validator >= self.liars);

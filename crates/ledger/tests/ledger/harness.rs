@@ -1,6 +1,6 @@
 //! A ledger with shorthand for feeding it. Signatures are blank, since it does not check them.
 
-use lattice_ledger::{BenchCause, Chance, Class, Effects, Ledger, OpenBlock, Standing};
+use lattice_ledger::{Admissibility, BenchCause, Chance, Class, Effects, Ledger, OpenBlock};
 use lattice_protocol::*;
 
 pub const SECOND: u64 = 1_000_000;
@@ -110,8 +110,8 @@ impl Net {
         self.after(SECOND / 10, entries)
     }
 
-    pub fn log_one(&mut self, entry: Entry) -> Standing {
-        self.log(&[entry]).standings[0]
+    pub fn log_one(&mut self, entry: Entry) -> Admissibility {
+        self.log(&[entry]).admissions[0]
     }
 
     pub fn wait(&mut self, seconds: u64) -> Effects {
@@ -121,7 +121,7 @@ impl Net {
     pub fn submit(&mut self) -> BlockRef {
         let block = block((self.next_slot % 40) as u16, self.next_slot);
         self.next_slot += 1;
-        assert_eq!(self.log_one(Entry::Block(signed(block))), Standing::Admissible);
+        assert_eq!(self.log_one(Entry::Block(signed(block))), Admissibility::Admissible);
         block.reference()
     }
 

@@ -1,7 +1,7 @@
 //! Arbitrary logs, against what must hold whatever is logged.
 
 use crate::harness::*;
-use lattice_ledger::{Ledger, Standing};
+use lattice_ledger::{Admissibility, Ledger};
 use lattice_protocol::*;
 use lattice_rules::{Claim, judge};
 use proptest::{prelude::*, test_runner::RngSeed};
@@ -73,8 +73,8 @@ proptest! {
             let effects = net.after(step_us, &entries);
             prop_assert_eq!(&restored.after(step_us, &entries), &effects);
             prop_assert_eq!(&restored.ledger, &net.ledger);
-            for (entry, standing) in entries.iter().zip(effects.standings) {
-                prop_assert!(standing != Standing::Admissible || !net.ledger.wants(entry));
+            for (entry, admissibility) in entries.iter().zip(effects.admissions) {
+                prop_assert!(admissibility != Admissibility::Admissible || !net.ledger.wants(entry));
             }
             for (block, report) in effects.counted {
                 counted.entry(block).or_default().push(report);

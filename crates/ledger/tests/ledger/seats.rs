@@ -6,7 +6,7 @@ use crate::{
     stakes::stake,
 };
 use lattice_ledger::{
-    Class, Denial, INITIAL_STAKE, Obstacle, Refusal, Standing, with_fitting_rules,
+    Admissibility, Class, Denial, INITIAL_STAKE, Obstacle, Refusal, with_fitting_rules,
 };
 use lattice_protocol::*;
 
@@ -299,7 +299,7 @@ fn neither_a_leaver_nor_its_seats_next_operator_has_a_say_in_an_open_block() {
     ] {
         net.agree(objector, &changes);
         net.end_era();
-        assert_eq!(net.log(&entries).standings, [Standing::Refused(refusal); 3]);
+        assert_eq!(net.log(&entries).admissions, [Admissibility::Refused(refusal); 3]);
     }
     let verdict = net.report_all(&net.unreported(block), block, overrun()).verdicts.remove(0);
     assert_eq!((verdict.reports.len(), net.ledger.work(witness).reports), (9, 0));

@@ -4,7 +4,7 @@ use crate::{
     changes::{pass_motion, seat},
     harness::*,
 };
-use lattice_ledger::Standing;
+use lattice_ledger::Admissibility;
 use lattice_protocol::*;
 
 const SLOW: ValidatorId = 0;
@@ -46,7 +46,10 @@ fn a_machine_that_misses_every_sample_is_idle_only_if_it_gives_no_late_reading()
         let owed = net.ledger.arrears(SLOW).copied();
         if let Some(owed) = owed.filter(|it| it.is_urgent && now_us >= it.logged_us + 39 * SECOND) {
             let late = read(SLOW, owed.reference, valid(400));
-            assert_eq!(net.log(&[late, late]).standings, [Standing::Admissible, Standing::Late]);
+            assert_eq!(
+                net.log(&[late, late]).admissions,
+                [Admissibility::Admissible, Admissibility::Late]
+            );
         }
         assert_eq!(net.ledger.work(SLOW).flags().next(), None);
     }

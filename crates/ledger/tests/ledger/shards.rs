@@ -4,7 +4,7 @@ use crate::{
     changes::{approvals, pass_motion, propose},
     harness::*,
 };
-use lattice_ledger::{Class, Denial, Refusal, Standing};
+use lattice_ledger::{Admissibility, Class, Denial, Refusal};
 use lattice_protocol::*;
 
 pub fn add(shard: u16) -> Change {
@@ -15,17 +15,17 @@ fn retire(shard: u16) -> Change {
     Change::RetireShard { shard }
 }
 
-fn standing(net: &Net, block: Block) -> Standing {
-    net.ledger.standing(&Entry::Block(signed(block)))
+fn admissibility(net: &Net, block: Block) -> Admissibility {
+    net.ledger.admissibility(&Entry::Block(signed(block)))
 }
 
 #[test]
 fn a_new_shard_takes_blocks_from_its_handover_on() {
     let mut net = Net::new(4, 1, 1);
     pass_motion(&mut net, &[add(40), add(41)]);
-    assert_eq!(standing(&net, block(41, 0)), Refusal::UnknownShard.into());
+    assert_eq!(admissibility(&net, block(41, 0)), Refusal::UnknownShard.into());
     net.ledger.govern(64, &[]);
-    assert_eq!(net.log_one(Entry::Block(signed(block(41, 0)))), Standing::Admissible);
+    assert_eq!(net.log_one(Entry::Block(signed(block(41, 0)))), Admissibility::Admissible);
     let verdicts = net.read_all(&[0, 1, 2, 3], block(41, 0).reference(), valid(400)).verdicts;
     assert_eq!((verdicts[0].decision, net.ledger.rules().shards), (Decision::Accept, 42));
 }
@@ -37,8 +37,8 @@ fn a_retired_shards_open_blocks_get_their_verdicts_and_no_slot_is_used_twice_if_
     net.log_one(Entry::Block(signed(block(0, 1))));
     pass_motion(&mut net, &[retire(0)]);
     net.ledger.govern(64, &[]);
-    let standings = [1, 2].map(|slot| standing(&net, block(0, slot)));
-    assert_eq!(standings, [Standing::Repeat, Refusal::RetiredShard.into()]);
+    let admissions = [1, 2].map(|slot| admissibility(&net, block(0, slot)));
+    assert_eq!(admissions, [Admissibility::Repeat, Refusal::RetiredShard.into()]);
     let judged = net.report_all(&net.unreported(disputed), disputed, timeout()).verdicts;
     let plain = block(0, 1).reference();
     let accepted = net.read_all(&net.silent(plain), plain, valid(400)).verdicts;
@@ -46,8 +46,8 @@ fn a_retired_shards_open_blocks_get_their_verdicts_and_no_slot_is_used_twice_if_
 
     pass_motion(&mut net, &[add(0)]);
     net.ledger.govern(128, &[]);
-    let standings = [1, 2].map(|slot| standing(&net, Block { units: 2, ..block(0, slot) }));
-    assert_eq!(standings, [Refusal::OtherBlock.into(), Standing::Admissible]);
+    let admissions = [1, 2].map(|slot| admissibility(&net, Block { units: 2, ..block(0, slot) }));
+    assert_eq!(admissions, [Refusal::OtherBlock.into(), Admissibility::Admissible]);
     assert_eq!(net.ledger.rules().shards, 40);
 }
 
@@ -92,5 +92,5 @@ fn the_rules_keep_their_limits_up_to_the_most_shards() {
         assert_eq!(net.ledger.coming_rules().validate(), Ok(()));
     }
     net.ledger.govern(64, &[]);
-    assert_eq!(standing(&net, block(MAX_SHARDS - 1, 0)), Standing::Admissible);
+    assert_eq!(admissibility(&net, block(MAX_SHARDS - 1, 0)), Admissibility::Admissible);
 }

@@ -5,7 +5,7 @@ use lattice_frozen::{
     FrozenLedger, Inheritance,
     protocol_2::{self as old, Bequest},
 };
-use lattice_ledger::{Ledger, Phase, Refusal, Standing, Vote};
+use lattice_ledger::{Admissibility, Ledger, Phase, Refusal, Vote};
 use lattice_protocol::{Decision::*, *};
 use lattice_rules::Log2;
 
@@ -224,9 +224,10 @@ fn nothing_that_protocol_3_held_is_lost() {
     assert!(net.ledger.offences().map(|it| it.report.message.validator).eq([objector]));
     assert_eq!(net.ledger.validator(5).lanes.count.get(), 3);
     assert_eq!(net.ledger.reference_probe_ns(), Net::new(4, 1, 1).ledger.reference_probe_ns());
-    let other =
-        |slot| net.ledger.standing(&Entry::Block(signed(Block { units: 2, ..block(0, slot) })));
-    assert_eq!([0, 3].map(other), [Refusal::OtherBlock.into(), Standing::Admissible]);
+    let other = |slot| {
+        net.ledger.admissibility(&Entry::Block(signed(Block { units: 2, ..block(0, slot) })))
+    };
+    assert_eq!([0, 3].map(other), [Refusal::OtherBlock.into(), Admissibility::Admissible]);
 
     net.ledger.govern(100, &crate::changes::approvals(&motion, 19..20));
     assert_eq!((net.ledger.scheduled().len(), net.ledger.next_serial(0)), (1, 1));

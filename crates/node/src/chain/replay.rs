@@ -30,11 +30,11 @@ pub fn replay(
                     done("ledger and plan", entries.len());
                 }
             }
-            Record::Quorum(quorum) => {
+            Record::Certified(certified) => {
                 done("reading", 0);
-                done(if quorum.is_valid(genesis) { "certificate" } else { "another era's" }, 0);
-                if quorum.ballot.kind == VoteKind::Finalize
-                    && let Lineage::Whole(way) = chain.lineage(quorum.ballot.header)
+                done(if certified.is_valid(genesis) { "certificate" } else { "another era's" }, 0);
+                if certified.ballot.kind == VoteKind::Finalize
+                    && let Lineage::Whole(way) = chain.lineage(certified.ballot.header)
                 {
                     for digest in &way {
                         let state = chain.execute_certified(digest)?;

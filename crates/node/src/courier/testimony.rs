@@ -2,7 +2,7 @@
 
 use super::Courier;
 use crate::{Busy, Handle};
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, VoteKind};
 
 pub struct Testimony {
@@ -42,7 +42,7 @@ impl Courier {
         if let Some(Finality { header, parent_view, certificate }) = finality {
             let ballot =
                 Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, parent_view) };
-            self.take_checked_lock(Quorum { ballot, certificate });
+            self.take_checked_lock(CertifiedBallot { ballot, certificate });
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Batches, certificates, read};
 use crate::{Node, NodeError, node::finalization_of, record::Record};
-use lattice_ordering::{Ballot, HoldNote, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot, HoldNote};
 use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
 use lattice_store::{Archive, Disk, Known};
 use std::{collections::BTreeSet, sync::Arc};
@@ -17,7 +17,7 @@ pub fn anchor_in(
 ) -> Result<Option<Anchor>, NodeError> {
     let records = read(genesis, disk.clone())?;
     let batches = Batches::of(&records);
-    let follows = |later: &Quorum, earlier: &Quorum| {
+    let follows = |later: &CertifiedBallot, earlier: &CertifiedBallot| {
         later.ballot.view > earlier.ballot.view
             && batches.lineage(later.ballot.header).any(|(it, _)| it == earlier.ballot.header)
     };
@@ -35,7 +35,7 @@ pub fn anchor_in(
     };
     let header = batches.headers[&last.ballot.header];
     // A handover after the final height is given up, and its era with it.
-    let is_of_kept_era = |it: &&Quorum| {
+    let is_of_kept_era = |it: &&CertifiedBallot| {
         let mut since = batches.lineage(it.ballot.header).take_while(|(_, it)| **it != header);
         since.all(|(_, earlier)| era_of(earlier.view) == era_of(it.ballot.view))
     };
@@ -54,13 +54,13 @@ pub fn anchor_in(
         .filter(|it| follows(it, last) && it.ballot.header != last.ballot.header)
         .filter(is_of_kept_era)
         .reduce(|kept, next| if replaces(&next.ballot, &kept.ballot) { next } else { kept })
-        .map(|Quorum { ballot, certificate }| Notarized {
+        .map(|CertifiedBallot { ballot, certificate }| Notarized {
             header: batches.headers[&ballot.header],
             view: ballot.view,
             parent_view: ballot.parent_view,
             certificate: certificate.clone(),
         });
-    let (Quorum { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
+    let (CertifiedBallot { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
         (last.clone(), HexBytes(salt));
     era_ends.truncate(era_of(view) as usize);
     let forked = records.iter().any(|record| matches!(record, Record::Fork(_)));

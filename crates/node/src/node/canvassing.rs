@@ -24,7 +24,7 @@ impl Node {
     pub(super) fn hears_the_missing(&mut self, state: &State, now: Instant) -> Option<bool> {
         let blocks = Vec::from_iter(state.effects.given_up());
         let is_repeat =
-            self.overlay.notarization().is_some_and(|it| it.ballot.header == state.digest);
+            self.replica.notarization().is_some_and(|it| it.ballot.header == state.digest);
         let parent = self.chain.state(&state.header.parent).cloned();
         let Some(parent) = parent.filter(|_| !blocks.is_empty() && !is_repeat) else {
             return Some(true);

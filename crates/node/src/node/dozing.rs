@@ -16,15 +16,15 @@ const FEWEST_VALIDATORS: usize = 48;
 impl Node {
     /// When to wake for the tick that is `due`. Anything that wakes the node sooner runs that too.
     pub(super) fn wake_for_tick(&self, due: Instant) -> Instant {
-        let Progress { view, notarized, .. } = self.overlay.progress();
+        let Progress { view, notarized, .. } = self.replica.progress();
         let runs_smoothly = self.seat.committee.seats().count() >= FEWEST_VALIDATORS
             && view == notarized + 1
             && self.network.link.loss() < SMOOTH_LOSS
-            && !self.overlay.has_given_up()
-            && !self.overlay.awaits_own_vote()
+            && !self.replica.has_given_up()
+            && !self.replica.awaits_own_vote()
             && !self.leads_soon()
             && !self.awaits_finality();
-        let smooth_until = self.overlay.view_began() + TICK * SMOOTH_VIEW_TICKS;
+        let smooth_until = self.replica.view_began() + TICK * SMOOTH_VIEW_TICKS;
         match runs_smoothly {
             true => smooth_until.clamp(due, due + TICK * TICKS_SLEPT_THROUGH),
             false => due,

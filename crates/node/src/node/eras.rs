@@ -6,16 +6,16 @@ use crate::{
     chain::State,
     timers::{KEY_SOUGHT_EVERY, STRANDED_AFTER, TICK},
 };
-use lattice_ordering::{Ballot, Message, Quorum, opening_after};
+use lattice_ordering::{Ballot, CertifiedBallot, Message, opening_after};
 use lattice_protocol::{Digest, Handover, Header, VoteKind, era_of};
 use std::future::poll_fn;
 use tokio::time::{Instant, timeout_at};
 
-pub fn finalization_of(handover: &Handover) -> Quorum {
+pub fn finalization_of(handover: &Handover) -> CertifiedBallot {
     let (view, proposed) =
         (handover.view, Ballot::notarize(&handover.header, handover.parent_view));
     let ballot = Ballot { kind: VoteKind::Finalize, view, ..proposed };
-    Quorum { ballot, certificate: handover.certificate.clone() }
+    CertifiedBallot { ballot, certificate: handover.certificate.clone() }
 }
 
 fn are_changes_due_after(parent: &State) -> bool {
@@ -26,7 +26,7 @@ impl Node {
     /// Spares this start its hold. Call it before [`Self::run`], and only if this process has just
     /// stopped the node's previous run, which was ready and had these very files.
     pub fn take_over(&mut self) {
-        self.overlay.spare_hold();
+        self.replica.spare_hold();
     }
 
     /// Whether it is the last that this committee may certify. It is proposed again until it is final.
@@ -37,7 +37,7 @@ impl Node {
     /// The next era begins only once this one's last batch is final. If that batch came in a hold, no
     /// more work could be logged until the hold's end (`docs/recovery.md`, rule H6).
     pub(super) fn must_put_off_changes(&self, parent: &State) -> bool {
-        are_changes_due_after(parent) && self.overlay.is_holding()
+        are_changes_due_after(parent) && self.replica.is_holding()
     }
 
     /// A leader may put them off only while this node, too, sees nothing become final.
@@ -45,7 +45,7 @@ impl Node {
         let is_stalled = self.clients.standstill.final_age(now) >= STRANDED_AFTER;
         match child.ledger.handover() {
             Some(_) => !self.must_put_off_changes(parent),
-            None => !are_changes_due_after(parent) || self.overlay.is_holding() || is_stalled,
+            None => !are_changes_due_after(parent) || self.replica.is_holding() || is_stalled,
         }
     }
 
@@ -66,7 +66,10 @@ impl Node {
     }
 
     /// `finalization` has just settled a batch.
-    pub(super) fn note_ending(&mut self, Quorum { ballot, certificate }: &Quorum) {
+    pub(super) fn note_ending(
+        &mut self,
+        CertifiedBallot { ballot, certificate }: &CertifiedBallot,
+    ) {
         let (settled, stakes) = (self.chain.settled(), self.chain.stakes());
         if let Some((changes, stakes)) = settled.ledger.handover().zip(stakes) {
             self.network.courier.add(Handover {
@@ -83,7 +86,7 @@ impl Node {
 
     /// Moves to the latest era that is known, if the node is not in it.
     pub(super) fn follow_succession(&mut self, now: Instant) -> Result<(), NodeError> {
-        self.network.courier.judge_by(self.overlay.newest_ballot());
+        self.network.courier.judge_by(self.replica.newest_ballot());
         if let Some((peer, rival)) = self.network.courier.take_rival() {
             tracing::warn!(?peer, "ignoring a handover of a rival history");
             self.on_conflict(finalization_of(&rival), Some(rival.header))?;
@@ -109,15 +112,15 @@ impl Node {
         self.hear_clients();
         if let Some(lock) = self.network.courier.take_news() {
             // No peer is to blame for what came outside the link.
-            self.overlay.receive(self.seat.me, Message::Quorum(lock), now);
+            self.replica.receive(self.seat.me, Message::Certified(lock), now);
         }
         if let Some(votes) = self.network.courier.later_votes() {
-            self.overlay.check_own_vote(votes);
+            self.replica.check_own_vote(votes);
         }
         if self.network.courier.knows_of_more(now) {
-            self.overlay.listen_anew();
+            self.replica.listen_anew();
         }
-        let is_joining = self.overlay.answers().is_some() || self.overlay.is_holding();
+        let is_joining = self.replica.answers().is_some() || self.replica.is_holding();
         self.network.courier.heed_locks(is_joining || status != EraStatus::Current);
     }
 
@@ -136,7 +139,7 @@ impl Node {
     }
 
     fn show_lock(&mut self) {
-        let certificates = self.overlay.lock().into_iter().chain(&self.clients.finalization);
+        let certificates = self.replica.lock().into_iter().chain(&self.clients.finalization);
         let Seat { me, secret, keyring, .. } = &self.seat;
         let keys = || keyring.iter().flat_map(|it| it.latest()).chain([secret.clone()]).collect();
         self.network.courier.show_lock(certificates, *me, keys);
@@ -146,7 +149,7 @@ impl Node {
     pub(super) fn seed_tickets(&mut self) {
         let settled = self.chain.settled();
         let era = era_of(settled.header.view) + u64::from(settled.ledger.handover().is_some());
-        self.overlay
+        self.replica
             .seed_tickets(era, settled.ledger.ticket_seed().unwrap_or(*self.seat.committee.id()));
     }
 
@@ -157,7 +160,7 @@ impl Node {
             return;
         };
         self.clients.handle.published().departure = None;
-        self.overlay.enter(committee.clone(), secret.clone(), (ending, self.seat.opening), now);
+        self.replica.enter(committee.clone(), secret.clone(), (ending, self.seat.opening), now);
         self.network.enter(committee.clone(), secret.clone());
         self.author.enter(secret.clone(), committee);
         self.petitions.enter(committee);
@@ -170,7 +173,7 @@ impl Node {
     /// Why the node may take no part for now, if that is so.
     pub(super) fn dormancy(&self) -> Option<Wait> {
         let era = self.seat.committee.era();
-        let reached = self.overlay.locked_era().max(era_of(self.chain.settled().header.view));
+        let reached = self.replica.locked_era().max(era_of(self.chain.settled().header.view));
         // Damage can take handovers from a running node.
         let (known, reached) = (self.network.courier.era(), reached.max(era));
         let forgotten = (reached > known.min(era)).then_some(Wait::Handovers { known, reached });
@@ -191,8 +194,8 @@ impl Node {
                 self.show_lock();
                 self.network.compare_eras(status, now);
                 // No vote will sync the era's last finalization, and a network may be continued from here.
-                if self.memory.has_unsynced() {
-                    self.memory.sync()?;
+                if self.storage.has_unsynced() {
+                    self.storage.sync()?;
                 }
                 // It follows no log, but may have skipped verdicts that only it can pass on.
                 self.catch_up.abandon();

@@ -20,10 +20,10 @@ impl Node {
     pub(super) fn fetch(&mut self, gap: Option<Gap>, now: Instant) {
         // The proposals of past views are fetched now. On a full line their repairs would cut the next.
         if gap.is_some() {
-            self.network.link.give_up_repairs(self.overlay.view_began());
+            self.network.link.give_up_repairs(self.replica.view_began());
         }
         self.catch_up.plan(gap, &self.chain, self.archive.len(), now);
-        self.catch_up.drop_stale_goal(self.overlay.progress().finalized);
+        self.catch_up.drop_stale_goal(self.replica.progress().finalized);
         if let Some(anchor) = self.catch_up.anchor() {
             self.chain.forget_before(anchor.header.view);
         }
@@ -60,7 +60,7 @@ impl Node {
     pub(super) fn send_fetches(&mut self, now: Instant) {
         self.catch_up.plan_history(self.upkeep.hole(&self.archive), now);
         // The signers of our newest certificate hold all that leads up to it.
-        let signers = self.overlay.notarization().map(|quorum| &quorum.certificate.signers);
+        let signers = self.replica.notarization().map(|certified| &certified.certificate.signers);
         for (peer, fetch) in self.catch_up.requests(signers, now) {
             tracing::trace!(?peer, ?fetch, "fetching");
             match (peer, self.leavers.sender(peer)) {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::{NodeError, chain::Lineage, fork::Rival, histories::is_off_anchor};
-use lattice_ordering::{Batch, Message, Quorum};
+use lattice_ordering::{Batch, CertifiedBallot, Message};
 use lattice_protocol::{Digest, Header, ValidatorId, Verdict, VoteKind};
 use lattice_store::StoreError;
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ impl Node {
     /// `rival` is a valid certificate. `last` is its oldest known header, if that is not held.
     pub(super) fn on_conflict(
         &mut self,
-        rival: Quorum,
+        rival: CertifiedBallot,
         last: Option<Header>,
     ) -> Result<(), NodeError> {
         if is_off_anchor(&self.seat.committee, &self.chain.settled().header, &rival.ballot) {
@@ -23,7 +23,7 @@ impl Node {
         let parent = |batch: &&Batch| self.chain.batch(&batch.header.parent);
         let held = std::iter::successors(self.chain.batch(&rival.ballot.header), parent);
         let headers = held.map(|batch| batch.header).take(KEPT_HEADERS).chain(last).collect();
-        self.overlay.disown(&rival.ballot, self.clients.finalization.as_ref());
+        self.replica.disown(&rival.ballot, self.clients.finalization.as_ref());
         // An old certificate was never followed, and replaying it must not undo a catch-up.
         if rival.ballot.view >= self.chain.settled().header.view {
             self.catch_up.abandon();
@@ -58,33 +58,33 @@ impl Node {
         }
     }
 
-    /// The overlay ignores finalizations that are behind ours. Each must be one of our own.
+    /// The replica ignores finalizations that are behind ours. Each must be one of our own.
     pub(super) fn check_old_finalizations(
         &mut self,
         from: ValidatorId,
         message: &Message,
         now: Instant,
     ) -> Result<(), NodeError> {
-        let quorums = match message {
-            Message::Quorum(quorum) => std::slice::from_ref(quorum),
-            Message::Answer { quorums, .. } => quorums,
+        let certificates = match message {
+            Message::Certified(certified) => std::slice::from_ref(certified),
+            Message::Answer { certificates, .. } => certificates,
             _ => return Ok(()),
         };
-        let is_strange = |Quorum { ballot, .. }: &&Quorum| {
+        let is_strange = |CertifiedBallot { ballot, .. }: &&CertifiedBallot| {
             ballot.kind == VoteKind::Finalize
                 && ballot.view <= self.chain.settled().header.view
                 && self.chain.batch(&ballot.header).is_none()
         };
-        let Some(quorum) = quorums.iter().find(is_strange) else { return Ok(()) };
-        if !self.forks.may_suspect(now) || !quorum.is_valid(&self.seat.committee) {
+        let Some(certified) = certificates.iter().find(is_strange) else { return Ok(()) };
+        if !self.forks.may_suspect(now) || !certified.is_valid(&self.seat.committee) {
             return Ok(());
         }
-        if self.chain.oldest_settled().view <= quorum.ballot.view {
-            return self.on_conflict(quorum.clone(), None);
+        if self.chain.oldest_settled().view <= certified.ballot.view {
+            return self.on_conflict(certified.clone(), None);
         }
         if !self.catch_up.is_inspecting() {
-            self.catch_up.inspect(quorum.ballot.header, from, now);
-            self.forks.suspect = Some(quorum.clone());
+            self.catch_up.inspect(certified.ballot.header, from, now);
+            self.forks.suspect = Some(certified.clone());
         }
         Ok(())
     }
@@ -92,7 +92,9 @@ impl Node {
     /// Looks at a fetched header from no later than the settled view, which cannot be held.
     pub(super) fn check_old_header(&mut self, header: Header) -> Result<(), NodeError> {
         let digest = header.digest();
-        if let Some(suspect) = self.forks.suspect.take_if(|quorum| quorum.ballot.header == digest) {
+        if let Some(suspect) =
+            self.forks.suspect.take_if(|certified| certified.ballot.header == digest)
+        {
             // It is from before the batches that are kept, so only its height and verdicts can tell.
             let oldest = self.chain.oldest_settled();
             if header.height >= oldest.height
@@ -103,11 +105,11 @@ impl Node {
             }
         }
         // A later batch that descends from it has passed the settled one by.
-        let descends = |quorum: &&Quorum| {
-            quorum.ballot.view > self.chain.settled().header.view
-                && matches!(self.chain.lineage(quorum.ballot.header), Lineage::Broken { missing, .. } if missing == digest)
+        let descends = |certified: &&CertifiedBallot| {
+            certified.ballot.view > self.chain.settled().header.view
+                && matches!(self.chain.lineage(certified.ballot.header), Lineage::Broken { missing, .. } if missing == digest)
         };
-        let rival = self.catch_up.goal().into_iter().chain(self.overlay.proofs()).find(descends);
+        let rival = self.catch_up.goal().into_iter().chain(self.replica.proofs()).find(descends);
         rival.cloned().map_or(Ok(()), |rival| self.on_conflict(rival, Some(header)))
     }
 

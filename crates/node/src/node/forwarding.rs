@@ -26,7 +26,7 @@ impl Node {
 
     pub(super) fn forward(&mut self, from: ValidatorId, offer: Message, now: Instant) {
         let is_due = |led_at| (FORWARDED_AFTER..FORWARDED_UNTIL).contains(&(now - led_at));
-        let leader = self.overlay.leader(self.overlay.next_proposal());
+        let leader = self.replica.leader(self.replica.next_proposal());
         if let Some(leader) = leader.filter(|&leader| leader != from && from != self.seat.me)
             && self.leading.led_at.is_some_and(is_due)
             && self.leading.forwarding.allows(from, now)
@@ -50,7 +50,7 @@ impl Node {
                 (entries.len(), 0, committee.verify_entries(entries))
             }
             Message::Waiting(blocks) => {
-                blocks.retain(|&(block, _)| ledger.standing(&Entry::Block(block)).may_count());
+                blocks.retain(|&(block, _)| ledger.admissibility(&Entry::Block(block)).may_count());
                 blocks.truncate(MOST_FORWARDED);
                 let entries = Vec::from_iter(blocks.iter().map(|&(block, _)| Entry::Block(block)));
                 (blocks.len(), 0, committee.verify_entries(&entries))

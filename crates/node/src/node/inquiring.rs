@@ -11,16 +11,16 @@ impl Node {
         if !self.clients.handle.is_horizon_awaited() {
             return self.clients.inquiry.abandon();
         }
-        let (committee, progress) = (&self.seat.committee, self.overlay.progress());
+        let (committee, progress) = (&self.seat.committee, self.replica.progress());
         if let Some((nonce, peers)) = self.clients.inquiry.ask(committee, progress.notarized, now) {
             self.network.send(peers, Message::Ordering(Ask { nonce, progress }));
         }
         self.conclude_inquiry();
     }
 
-    /// The overlay has just taken the certificates of the answer that claims `notarized`.
+    /// The replica has just taken the certificates of the answer that claims `notarized`.
     pub(super) fn on_claim(&mut self, from: ValidatorId, notarized: u64) {
-        self.clients.inquiry.note_answer(from, notarized.min(self.overlay.progress().notarized));
+        self.clients.inquiry.note_answer(from, notarized.min(self.replica.progress().notarized));
         self.conclude_inquiry();
     }
 

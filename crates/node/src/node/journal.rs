@@ -18,10 +18,10 @@ impl Node {
     /// A batch is journaled as it is taken, so the sync before any vote on it covers it.
     pub(super) fn hold(&mut self, batch: Batch, now: Instant) {
         // One that was turned away is fetched if a quorum takes it, and its view is then over.
-        let is_proposed = batch.header.view >= self.overlay.progress().view;
+        let is_proposed = batch.header.view >= self.replica.progress().view;
         let has_room = !is_proposed || self.pile().has_room_for(&batch.body);
         if has_room && self.chain.hold(batch.clone(), now) {
-            self.memory.append(&Record::Batch(batch));
+            self.storage.append(&Record::Batch(batch));
         }
         self.may_advance = true;
     }
@@ -29,38 +29,38 @@ impl Node {
     /// A repeated batch needs no sync, and a holder saves no lock. After a power cut its record would
     /// then forbid all views up to its last vote, and no certificate would lead there.
     pub(super) fn note_hold(&mut self, note: HoldNote) -> Result<(), NodeError> {
-        self.memory.append(&Record::Hold(note));
+        self.storage.append(&Record::Hold(note));
         let HoldNote::Voted(vote) = note else { return Ok(()) };
         let is_repeat = self.chain.batch(&vote.header).is_some_and(|it| it.header.view < vote.view);
-        if is_repeat { self.memory.sync() } else { Ok(()) }
+        if is_repeat { self.storage.sync() } else { Ok(()) }
     }
 
     /// No vote syncs the journal of such a node, and its operator may continue the network from it.
     pub(super) fn sync_if_stuck(&mut self) -> Result<(), NodeError> {
         let now = Instant::now();
-        let still_for = match self.overlay.joined() {
-            Some(_) => now - self.overlay.view_began(),
+        let still_for = match self.replica.joined() {
+            Some(_) => now - self.replica.view_began(),
             None => self.clients.standstill.final_age(now),
         };
-        let is_due = still_for >= DOUBT_TOLD_AFTER && self.memory.has_unsynced();
-        if is_due { self.memory.sync() } else { Ok(()) }
+        let is_due = still_for >= DOUBT_TOLD_AFTER && self.storage.has_unsynced();
+        if is_due { self.storage.sync() } else { Ok(()) }
     }
 
     pub(super) fn pile(&self) -> Pile {
-        let Progress { view, finalized, .. } = self.overlay.progress();
+        let Progress { view, finalized, .. } = self.replica.progress();
         Pile {
             batches: self.chain.unsettled_batches(),
             views: view.saturating_sub(finalized.max(self.seat.opening - 1)),
-            has_batch_to_repeat: self.overlay.notarization().is_some(),
+            has_batch_to_repeat: self.replica.notarization().is_some(),
         }
     }
 
     /// Prunes: starts a new journal at the latest snapshot, once the archive has its verdicts.
     pub(super) fn restart_journal_if_due(&mut self, now: Instant) -> Result<(), NodeError> {
         let height = self.chain.snapshot_height();
-        let is_staggered = self.memory.recent_sync() < STAGGERED_SYNC;
+        let is_staggered = self.storage.recent_sync() < STAGGERED_SYNC;
         let due = height + if is_staggered { u64::from(self.seat.me % STAGGER_HEIGHTS) } else { 0 };
-        if height == self.memory.journal_height || self.chain.settled().header.height < due {
+        if height == self.storage.journal_height || self.chain.settled().header.height < due {
             return Ok(());
         }
         let snapshot = self.chain.snapshots().next();
@@ -78,16 +78,19 @@ impl Node {
 
     fn rewrite_journal(&mut self) -> Result<(), NodeError> {
         // The snapshot may be of an era's last height, which only its handover shows to be final.
-        let quorums = self.clients.finalization.iter().chain(&self.seat.ending);
-        let quorums = quorums.chain(self.overlay.evidence()).chain(self.overlay.proofs());
+        let certificates = self.clients.finalization.iter().chain(&self.seat.ending);
+        let certificates = certificates.chain(self.replica.evidence()).chain(self.replica.proofs());
         let records = (self.chain.snapshots().take(1).cloned().map(Record::Snapshot))
             .chain(self.chain.batches_since_snapshot().cloned().map(Record::Batch))
-            .chain(quorums.map(|quorum| Record::certificate(quorum.clone(), &self.seat.committee)))
-            .chain([Record::Marks(self.overlay.marks())])
-            .chain(self.overlay.hold_notes().map(Record::Hold))
+            .chain(
+                certificates
+                    .map(|certified| Record::certificate(certified.clone(), &self.seat.committee)),
+            )
+            .chain([Record::Marks(self.replica.marks())])
+            .chain(self.replica.hold_notes().map(Record::Hold))
             .chain(self.forks.fork().cloned().map(Box::new).map(Record::Fork))
             .chain(self.author.outbox.own().copied().map(Record::Signed));
         let records: Vec<_> = records.map(|record| record.encode()).collect();
-        self.memory.restart_journal(self.chain.snapshot_height(), &records)
+        self.storage.restart_journal(self.chain.snapshot_height(), &records)
     }
 }

@@ -31,17 +31,17 @@ use crate::{
     horizon::Inquiry,
     leavers::{Bequest, Leavers},
     log_time::Uptime,
-    memory::{Memory, Recovered},
     petitions::Waiting,
     record::Record,
     slack::Slack,
+    storage::{Recovered, Storage},
     timers::{STRANDED_AFTER, TICK},
     upkeep::Upkeep,
     wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
 use lattice_link::{Link, Socket};
-use lattice_ordering::{Action, Claim, Delays, Overlay, Progress, Quorum, TERM_VIEWS};
+use lattice_ordering::{Action, CertifiedBallot, Claim, Delays, Progress, Replica, TERM_VIEWS};
 use lattice_protocol::{Committee, Digest, Secret, ValidatorId, VoteKind};
 use lattice_store::{Archive, Disk, SigningDisk, Store, StoredSuccession};
 use network::{EraStatus, Network};
@@ -79,7 +79,7 @@ pub struct Node {
     clients: Clients,
 
     // Agreeing on the log.
-    overlay: Overlay,
+    replica: Replica,
     leading: Leading,
     canvasses: Canvasses,
     slack: Slack,
@@ -87,7 +87,7 @@ pub struct Node {
 
     // Holding it.
     chain: Chain,
-    memory: Memory,
+    storage: Storage,
     archive: Archive,
     upkeep: Upkeep,
     forks: ForkWatch,
@@ -138,18 +138,20 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
 
     let records = histories::kept(&committee, records, &note)?;
     let mut chain = Chain::new(State::genesis(&committee, now));
-    let (mut memory, Recovered { mut quorums, signed, mut record, claim, marks, holds, fork }) =
-        Memory::recover(
-            (journal, records, note),
-            signing,
-            (committee.history(), me),
-            &mut chain,
-            now,
-        )?;
+    let (
+        mut storage,
+        Recovered { mut certificates, signed, mut record, claim, marks, holds, fork },
+    ) = Storage::recover(
+        (journal, records, note),
+        signing,
+        (committee.history(), me),
+        &mut chain,
+        now,
+    )?;
     archive.resume(chain.settled().verdicts())?;
     let catch_up = CatchUp::new(me, committee.seats(), rng.random(), now);
     let upkeep = Upkeep::new(rng.random(), now);
-    let is_forgotten = |lock: &&Quorum| {
+    let is_forgotten = |lock: &&CertifiedBallot| {
         lock.ballot.view > chain.settled().header.view && chain.batch(&lock.ballot.header).is_none()
     };
     let forgotten = record.lock.as_ref().filter(is_forgotten).map(|lock| lock.ballot.view);
@@ -158,24 +160,32 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
     }
     let standstill = Standstill::new(forgotten, now);
     // Whoever continues the network from this folder reads only the journal.
-    let unjournaled = record.lock.clone().into_iter().chain(Quorum::of_anchor(&committee));
-    for quorum in unjournaled.filter(|quorum| !quorums.contains(quorum)).collect::<Vec<_>>() {
-        memory.append(&Record::certificate(quorum.clone(), &committee));
-        quorums.push(quorum);
+    let unjournaled = record.lock.clone().into_iter().chain(CertifiedBallot::of_anchor(&committee));
+    for certified in
+        unjournaled.filter(|certified| !certificates.contains(certified)).collect::<Vec<_>>()
+    {
+        storage.append(&Record::certificate(certified.clone(), &committee));
+        certificates.push(certified);
     }
-    if let Some(anchor) = Quorum::of_anchor(&committee).last() {
+    if let Some(anchor) = CertifiedBallot::of_anchor(&committee).last() {
         record.raise(anchor.ballot.view, Some(anchor));
     }
     let committee = succession.current().clone();
     // No disk can have gone back under a process that has run since before its key's first vote.
     let is_whole = is_new && claim == Claim::Own;
     let record = (record, if is_whole { Claim::Trusted } else { claim });
-    let mut overlay =
-        Overlay::new(committee.clone(), (me, secret.clone()), record, &quorums, rng.random(), now);
-    overlay.recall_marks(marks);
-    overlay.recall_holds(holds);
+    let mut replica = Replica::new(
+        committee.clone(),
+        (me, secret.clone()),
+        record,
+        &certificates,
+        rng.random(),
+        now,
+    );
+    replica.recall_marks(marks);
+    replica.recall_holds(holds);
     if is_whole {
-        overlay.spare_hold();
+        replica.spare_hold();
     }
     let author = Author::new(me, secret.clone(), *committee.id());
     let link = Link::new(committee.clone(), secret.clone(), me, rng.random(), now);
@@ -199,13 +209,13 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
             was_journal_damaged: journal_damage.is_some(),
             stats: Stats::default(),
         },
-        overlay,
+        replica,
         leading: Leading::new(now),
         canvasses: Canvasses::default(),
         slack: Slack::default(),
         uptime: Uptime::new(now),
         chain,
-        memory,
+        storage,
         archive,
         upkeep,
         forks: ForkWatch::new(fork, now),
@@ -217,7 +227,7 @@ pub fn start(setup: Setup) -> Result<(Handle, Node), NodeError> {
         petitions: Waiting::default(),
         may_advance: true,
     };
-    node.settle_recovered(&quorums)?;
+    node.settle_recovered(&certificates)?;
     let header = node.chain.settled().header;
     signed.into_iter().for_each(|entry| node.author.outbox.add_own(entry, header.time_us));
     node.follow_succession(now)?;
@@ -259,7 +269,7 @@ impl Node {
             }
             // Not left to the alarm, which rings only once the runtime has been idle.
             let now = Instant::now();
-            self.overlay.allow_deferring(!self.awaits_finality(), now);
+            self.replica.allow_deferring(!self.awaits_finality(), now);
             if now >= next_tick {
                 // Else the tick would prod for votes, or give up on a leader, with their messages unread.
                 self.may_advance = false;
@@ -274,7 +284,7 @@ impl Node {
                 self.may_advance = true;
             }
             self.follow_through()?;
-            self.clients.handle.note_turn(self.overlay.is_deferring(), Instant::now());
+            self.clients.handle.note_turn(self.replica.is_deferring(), Instant::now());
             if let Some(outdated) = self.outdated() {
                 return self.stand_down(outdated).await;
             }
@@ -295,13 +305,13 @@ impl Node {
     }
 
     fn outdated(&self) -> Option<Outdated> {
-        Outdated::by(&self.overlay.notarization()?.ballot)
+        Outdated::by(&self.replica.notarization()?.ballot)
     }
 
     /// Signs and sends nothing more, but stays up to say why.
     async fn stand_down(&mut self, outdated: Outdated) -> Result<Infallible, NodeError> {
         tracing::error!("{outdated}");
-        self.memory.sync()?;
+        self.storage.sync()?;
         self.publish(Instant::now());
         loop {
             self.clients.handle.note_turn(false, Instant::now());
@@ -333,7 +343,7 @@ impl Node {
         let vote_gap = self.vote()?;
         self.perform_actions()?;
         let (now, gap) = (Instant::now(), final_gap.or(vote_gap));
-        self.clients.standstill.note(self.overlay.progress(), gap.is_some(), now);
+        self.clients.standstill.note(self.replica.progress(), gap.is_some(), now);
         self.fetch(gap, now);
         self.publish(now);
         self.show_lane();
@@ -350,15 +360,15 @@ impl Node {
         self.network.courier.expect_operators(self.chain.tip().ledger.awaited_operators());
         self.network.tick(era_status, now);
         self.listen_across_eras(era_status, now);
-        let (sync, round_trip) = (self.memory.recent_sync(), self.network.link.usual_round_trip());
+        let (sync, round_trip) = (self.storage.recent_sync(), self.network.link.usual_round_trip());
         self.slack = Slack::of(Delays { sync, round_trip });
-        self.overlay.set_delays(Delays { sync, round_trip });
-        self.overlay.tick(now);
+        self.replica.set_delays(Delays { sync, round_trip });
+        self.replica.tick(now);
         self.inquire(now);
         self.ask_the_missing(now);
         self.note_leading(now);
         // A short queue can drop all that a burst holds for a peer, which then asks for no repair.
-        let Progress { view, notarized, .. } = self.overlay.progress();
+        let Progress { view, notarized, .. } = self.replica.progress();
         if view > notarized.max(self.seat.committee.first_view()) + 2 * TERM_VIEWS {
             self.network.link.note_stall();
         }
@@ -375,7 +385,7 @@ impl Node {
             Message::Ordering(message) => {
                 self.check_old_finalizations(from, &message, now)?;
                 let claim = self.clients.inquiry.claim_in(&message);
-                self.overlay.receive(from, message, now);
+                self.replica.receive(from, message, now);
                 claim.into_iter().for_each(|notarized| self.on_claim(from, notarized));
             }
             Message::Entries(_) | Message::Waiting(_) | Message::Petitions(_)
@@ -395,14 +405,14 @@ impl Node {
     }
 
     fn perform_actions(&mut self) -> Result<(), NodeError> {
-        for action in self.overlay.take_actions() {
+        for action in self.replica.take_actions() {
             let now = Instant::now();
             match action {
                 Action::Send { to, message } => self.network.send(to, Message::Ordering(message)),
                 Action::Hold(batch) => self.hold(batch, now),
                 Action::Called => self.may_advance = true,
-                Action::Advanced(quorum) => {
-                    let ballot = quorum.ballot;
+                Action::Advanced(certified) => {
+                    let ballot = certified.ballot;
                     tracing::debug!(kind = ?ballot.kind, view = ballot.view, "certificate");
                     let is_abandoned = ballot.kind == VoteKind::Nullify;
                     self.clients.stats.terms_abandoned += u64::from(is_abandoned);
@@ -410,16 +420,16 @@ impl Node {
                     // And nothing can be logged while an era's last batch waits, as it may for a hold.
                     let is_open =
                         ballot.kind == VoteKind::Finalize || !self.ends_era(self.chain.tip());
-                    if is_open && self.overlay.leader(ballot.view).is_some() {
-                        self.uptime.note_quorum(self.overlay.allowance(), now);
+                    if is_open && self.replica.leader(ballot.view).is_some() {
+                        self.uptime.note_certified(self.replica.allowance(), now);
                     }
-                    self.memory.append(&Record::certificate(quorum, &self.seat.committee));
+                    self.storage.append(&Record::certificate(certified, &self.seat.committee));
                     self.may_advance = true;
                 }
                 Action::MakeDurable(view, record) => {
-                    self.memory.prepare_to_vote(view, record.as_ref())?
+                    self.storage.prepare_to_vote(view, record.as_ref())?
                 }
-                Action::Keep(peer, mark) => self.memory.append(&Record::Marks(vec![(peer, mark)])),
+                Action::Keep(peer, mark) => self.storage.append(&Record::Marks(vec![(peer, mark)])),
                 Action::NoteHold(note) => self.note_hold(note)?,
                 Action::Misbehaved { peer, how } => self.network.shun(peer, how, now),
             }

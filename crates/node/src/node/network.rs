@@ -294,10 +294,10 @@ fn is_offer(message: &Message) -> bool {
 /// What passes between all pairs after a start, and a leader's broadcasts. Its prods check the paths
 /// that it needs.
 fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
-    use lattice_ordering::Message::{Answer, Ask, Mark, Quorum, Ticket, Vote};
+    use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Ticket, Vote};
     match message {
         Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
-        Message::Ordering(Quorum(_) | Ticket(_) | Vote(_)) => to.len() > 1,
+        Message::Ordering(Certified(_) | Ticket(_) | Vote(_)) => to.len() > 1,
         _ => false,
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     horizon::Inquiry, petitions::Offers, wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
-use lattice_ordering::Quorum;
+use lattice_ordering::CertifiedBallot;
 use lattice_planner::Pool;
 use lattice_protocol::{Committee, Digest, Member, Secret, ValidatorId, era_of};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ pub struct Seat {
     pub me: ValidatorId,
     pub committee: Arc<Committee>,
     /// The finalization that ended the era before.
-    pub ending: Option<Quorum>,
+    pub ending: Option<CertifiedBallot>,
     /// The view in which this one opened.
     pub opening: u64,
     pub secret: Secret,
@@ -93,7 +93,7 @@ pub struct Clients {
     pub handle: Handle,
     pub requests: mpsc::Receiver<Request>,
     /// Of the height that they are shown.
-    pub finalization: Option<Quorum>,
+    pub finalization: Option<CertifiedBallot>,
     /// Final heights that wait for a certificate which they can be shown.
     pub unannounced: Vec<Applied>,
     pub standstill: Standstill,
@@ -103,7 +103,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn announce(&mut self, finalization: Quorum) {
+    pub fn announce(&mut self, finalization: CertifiedBallot) {
         self.finalization = Some(finalization);
         self.unannounced.drain(..).for_each(|applied| self.handle.announce(applied));
     }

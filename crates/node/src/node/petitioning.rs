@@ -24,7 +24,7 @@ impl Node {
         if !self.leads_soon() {
             self.leading.offers.clear();
         }
-        let ledgers = ledgers(&self.chain, &self.overlay);
+        let ledgers = ledgers(&self.chain, &self.replica);
         // A welcome is this node's word that the key has had no seat yet, so it must be up to date.
         if self.is_ready() {
             for arrival in self.network.welcome(ledgers.tip) {
@@ -38,7 +38,7 @@ impl Node {
         }
         // A client who is told that its petition counts must find it in its next read.
         self.petitions.review(&self.clients.handle.settled().ledger, ledgers.tip);
-        let Some(leader) = self.overlay.leader(self.overlay.next_proposal()) else { return };
+        let Some(leader) = self.replica.leader(self.replica.next_proposal()) else { return };
         let due = self.petitions.due(leader, ledgers.parent, now);
         if !due.is_empty() {
             self.network.send(vec![leader], Message::Petitions(due));

@@ -37,15 +37,15 @@ impl Node {
     /// Casts the votes that it can. Returns a batch that another one waits for.
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.leading.propose_at = None;
-        self.overlay.set_line(self.network.link.thin_line_rate(), self.network.link.loss());
+        self.replica.set_line(self.network.link.thin_line_rate(), self.network.link.loss());
         if !self.forks.may_vote(Instant::now()) {
-            self.overlay.set_fit_to_lead(false);
+            self.replica.set_fit_to_lead(false);
             return Ok(None);
         }
-        let notarized = self.overlay.notarization().map(|quorum| quorum.ballot.header);
+        let notarized = self.replica.notarization().map(|certified| certified.ballot.header);
         let reach = self.reach(notarized.unwrap_or(self.root()))?;
         let is_willing = !self.leaves_leading_to_others(Instant::now());
-        self.overlay.set_fit_to_lead(is_willing && matches!(reach, Reach::Held(_)));
+        self.replica.set_fit_to_lead(is_willing && matches!(reach, Reach::Held(_)));
         let tip = match reach {
             Reach::Held(tip) => tip,
             Reach::Lacking(gap) => return Ok(Some(gap)),
@@ -56,22 +56,22 @@ impl Node {
         self.perform_actions()?;
         let check = self.check_proposal()?;
         self.show_lane();
-        if let Some(end) = self.network.burst_to_await(self.memory.recent_sync(), Instant::now()) {
+        if let Some(end) = self.network.burst_to_await(self.storage.recent_sync(), Instant::now()) {
             self.leading.propose_at = Some(self.leading.propose_at.map_or(end, |at| at.min(end)));
             return Ok(if let Check::Lacking(gap) = check { Some(gap) } else { None });
         }
-        let is_awaited = matches!(check, Check::Pending) && !self.overlay.has_given_up();
-        if !is_awaited || Instant::now() >= self.overlay.view_began() + self.slack.for_proposal {
-            self.overlay.finalize();
+        let is_awaited = matches!(check, Check::Pending) && !self.replica.has_given_up();
+        if !is_awaited || Instant::now() >= self.replica.view_began() + self.slack.for_proposal {
+            self.replica.finalize();
             self.perform_actions()?;
         }
         match check {
             Check::Valid(state) => match self.hears_the_missing(&state, Instant::now()) {
                 Some(true) => self.notarize_if_due(&state)?,
-                Some(false) => self.overlay.refuse(Instant::now()),
+                Some(false) => self.replica.refuse(Instant::now()),
                 None => {}
             },
-            Check::Invalid => self.overlay.refuse(Instant::now()),
+            Check::Invalid => self.replica.refuse(Instant::now()),
             Check::Lacking(gap) => return Ok(Some(gap)),
             Check::Pending => {}
         }
@@ -81,10 +81,10 @@ impl Node {
     fn notarize_if_due(&mut self, state: &State) -> Result<(), NodeError> {
         let seen = state.drift.seen;
         let Slack { for_lane, for_stragglers, .. } = self.slack;
-        let quiet_since = self.memory.synced_at.min(seen + self.slack.for_vote);
+        let quiet_since = self.storage.synced_at.min(seen + self.slack.for_vote);
         if Instant::now() >= (seen + for_lane).max(quiet_since + for_stragglers) {
             self.sign_outputs()?;
-            self.overlay.notarize();
+            self.replica.notarize();
             self.canvass_ahead(state, Instant::now());
         }
         Ok(())
@@ -99,28 +99,28 @@ impl Node {
     }
 
     fn propose_if_due(&mut self, parent: &State, now: Instant) {
-        if parent.ends_term_before(self.overlay.progress().notarized, self.overlay.longest_term()) {
-            self.overlay.note_term_spent();
+        if parent.ends_term_before(self.replica.progress().notarized, self.replica.longest_term()) {
+            self.replica.note_term_spent();
         }
-        let Some(view) = self.overlay.view_to_propose(now) else { return };
-        let round = self.overlay.view_began().saturating_duration_since(parent.drift.seen);
+        let Some(view) = self.replica.view_to_propose(now) else { return };
+        let round = self.replica.view_began().saturating_duration_since(parent.drift.seen);
         let due =
             parent.drift.seen + parent.planner.pace(&self.leading.pool, &parent.ledger, round);
         let rest = self.rest_before_child(parent);
-        let due = due.max(self.overlay.view_began() + self.slack.for_stragglers.max(rest));
-        if parent.ends_term_before(view, self.overlay.longest_term()) {
-            self.overlay.resign(now);
+        let due = due.max(self.replica.view_began() + self.slack.for_stragglers.max(rest));
+        if parent.ends_term_before(view, self.replica.longest_term()) {
+            self.replica.resign(now);
         } else if now < due {
             self.leading.propose_at = Some(due.min(now + POOL_WATCHED_EVERY));
         } else {
             let batch = self.build(view, parent, now);
-            self.overlay.propose(batch, now);
+            self.replica.propose(batch, now);
         }
     }
 
     /// The least time that a view is to take.
     fn rest_before_child(&self, parent: &State) -> Duration {
-        let awaits_hold = self.ends_era(parent) && self.overlay.is_holding();
+        let awaits_hold = self.ends_era(parent) && self.replica.is_holding();
         if self.pile().needs_repeat() || awaits_hold { REPEATS_APART } else { Duration::ZERO }
     }
 
@@ -133,7 +133,7 @@ impl Node {
             true => (Vec::new(), 0),
             false => (
                 self.select_petitions(view, parent, now),
-                parent.entry_limit.min(entries_in(self.overlay.room_on_the_lines())),
+                parent.entry_limit.min(entries_in(self.replica.room_on_the_lines())),
             ),
         };
         let puts_off_changes = self.must_put_off_changes(parent);
@@ -175,11 +175,11 @@ impl Node {
     }
 
     fn time_up_since(&self, parent: &Drift, now: Instant) -> Duration {
-        self.uptime.since(parent.seen, self.overlay.allowance(), now)
+        self.uptime.since(parent.seen, self.replica.allowance(), now)
     }
 
     fn check_proposal(&mut self) -> Result<Check, NodeError> {
-        let Some(proposal) = self.overlay.undecided_proposal() else { return Ok(Check::Pending) };
+        let Some(proposal) = self.replica.undecided_proposal() else { return Ok(Check::Pending) };
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         // Our own is not held until it has left.
         let Some(batch) = self.chain.batch(&ballot.header).cloned() else {
@@ -219,7 +219,7 @@ impl Node {
         // Time that a needed voter waits out goes into the next step, and so is waited out again.
         let credited = |drift: Drift| drift.across(parent.header.view, view, now);
         let before = credited(parent.drift);
-        match before.judge(step_us, self.overlay.allowance(), now) {
+        match before.judge(step_us, self.replica.allowance(), now) {
             Step::Fair => {}
             Step::Early => {
                 self.chain.note_early(&digest, now);

@@ -5,7 +5,7 @@ use crate::{
     chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
 use lattice_link::DATAGRAM_BYTES;
-use lattice_ordering::{Ballot, Batch, Quorum};
+use lattice_ordering::{Ballot, Batch, CertifiedBallot};
 use lattice_protocol::{Certificate, Digest, Header, HexBytes, Seats, Verdict};
 use lattice_store::{Archive, Lack, MemoryDisk};
 use std::sync::Arc;
@@ -45,7 +45,7 @@ fn lacking(lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
     let mut laggard = CatchUp::new(0, &Seats::full(4), [0; 32], now);
     let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
     let ballot = Ballot::notarize(&ahead.settled().header, 0);
-    laggard.set_goal(Some(Quorum { ballot, certificate }));
+    laggard.set_goal(Some(CertifiedBallot { ballot, certificate }));
     laggard.plan(Some(Gap { missing, anchor }), &behind, 0, now);
     (laggard, behind)
 }
@@ -92,7 +92,8 @@ fn a_snapshot_waits_only_for_verdicts_that_the_node_may_have_signed() {
             (empty_chain(), CatchUp::new(0, &Seats::full(4), [0; 32], now));
         batches[..unsettled].iter().for_each(|batch| _ = behind.hold(batch.clone(), now));
         let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
-        laggard.set_goal(Some(Quorum { ballot: Ballot::notarize(&anchor, 0), certificate }));
+        laggard
+            .set_goal(Some(CertifiedBallot { ballot: Ballot::notarize(&anchor, 0), certificate }));
         laggard.plan(
             Some(Gap { missing: anchor.parent, anchor: Some(anchor) }),
             &behind,

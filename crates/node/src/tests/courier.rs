@@ -5,7 +5,7 @@ use crate::{
     timers::{SECOND, TICK},
 };
 use lattice_link::{DATAGRAM_BYTES, Socket};
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{
@@ -363,14 +363,14 @@ fn a_call_that_was_passed_on_is_answered_once_at_its_seat() {
 /// By seat and key.
 const VOTES: [(ValidatorId, ValidatorId); 3] = [(0, 0), (2, 2), (3, 3)];
 
-fn lock(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> Quorum {
+fn lock(view: u64, votes: &[(ValidatorId, ValidatorId)]) -> CertifiedBallot {
     let ballot = Ballot { protocol: 4, view, ..Ballot::notarize(&Header::default(), 0) };
     let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
     let votes = Vec::from_iter(votes.iter().map(|&(seat, key)| (seat, vote(key))));
-    Quorum { ballot, certificate: Certificate::aggregate(&votes).unwrap() }
+    CertifiedBallot { ballot, certificate: Certificate::aggregate(&votes).unwrap() }
 }
 
-fn witness(lock: Quorum) -> Machine {
+fn witness(lock: CertifiedBallot) -> Machine {
     let mut witness = mover(succession(0, 0));
     witness.courier.show_lock([&lock], 3, || vec![Secret::test_validator(0, 3)]);
     witness
@@ -382,7 +382,7 @@ fn heeding() -> Machine {
     joining
 }
 
-fn is_taken(mut joining: Machine, lock: Quorum) -> bool {
+fn is_taken(mut joining: Machine, lock: CertifiedBallot) -> bool {
     talk((&mut witness(lock.clone()), 1, &mut joining), NONE_LOST, Instant::now());
     joining.courier.take_news() == Some(lock)
 }
@@ -417,7 +417,7 @@ fn forged_locks_keep_no_true_one_out() {
     assert!(is_taken(joining, lock(5, &VOTES)));
 }
 
-fn proves_a_later_era(mut joining: Machine, lock: Quorum) -> bool {
+fn proves_a_later_era(mut joining: Machine, lock: CertifiedBallot) -> bool {
     talk((&mut witness(lock), 1, &mut joining), NONE_LOST, Instant::now());
     joining.courier.knows_of_more(Instant::now())
 }

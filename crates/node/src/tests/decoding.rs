@@ -7,7 +7,7 @@ use crate::{
     record::Record,
 };
 use lattice_ledger::max_entries;
-use lattice_ordering::{self as ordering, Ballot, Progress, Proposal, Quorum, Ticket};
+use lattice_ordering::{self as ordering, Ballot, CertifiedBallot, Progress, Proposal, Ticket};
 use lattice_protocol::{
     Approval, BlockRef, Certificate, Change, Entry, Finality, Finding, Hello, HexBytes, Motion,
     Pass, PassCause, Petition, Proof, Reading, Report, Secret, Signed, Verdict, VoteKind,
@@ -60,7 +60,7 @@ pub fn longest_entries(slot: u32) -> [Entry; 4] {
 }
 
 /// The first verdict of a chain, and its proof.
-pub fn proved_verdict() -> (Verdict, Proof, Quorum) {
+pub fn proved_verdict() -> (Verdict, Proof, CertifiedBallot) {
     let mut chain = empty_chain();
     while chain.settled().header.verdict_count == 0 {
         grow(&mut chain);
@@ -74,16 +74,16 @@ pub fn proved_verdict() -> (Verdict, Proof, Quorum) {
     (
         verdict,
         Proof { finality, path: Vec::new(), handovers: Vec::new() },
-        Quorum { ballot, certificate },
+        CertifiedBallot { ballot, certificate },
     )
 }
 
 pub fn one_of_each_message() -> Vec<Message> {
-    let (quorum, batch) = (proved_verdict().2, grow(&mut empty_chain()));
-    let (secret, digest) = (Secret::test_validator(0, 0), quorum.ballot.header);
-    let vote = quorum.ballot.sign(COMMITTEE.id(), &secret);
+    let (certified, batch) = (proved_verdict().2, grow(&mut empty_chain()));
+    let (secret, digest) = (Secret::test_validator(0, 0), certified.ballot.header);
+    let vote = certified.ballot.sign(COMMITTEE.id(), &secret);
     let ticket = Ticket::draw(&COMMITTEE, COMMITTEE.id(), 0, &secret, 1).unwrap();
-    let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(quorum.clone()));
+    let (ballot, parent) = (secret.sign(COMMITTEE.id(), vote.ballot), Some(certified.clone()));
     let proposal = Proposal { ticket, ballot, parent, batch: batch.clone() };
     let (cut, mut pieces) = ordering::Cut::make(&proposal, 8);
     let route = ordering::Route { carrier: 1, relays: vec![2], audience: (1..4).collect() };
@@ -95,7 +95,7 @@ pub fn one_of_each_message() -> Vec<Message> {
     let (identity, address) = (secret.identity(), "a:1".into());
     let changes = vec![Change::Seat { validator: 1, identity, address }];
     let ordering = [
-        ordering::Message::Quorum(quorum.clone()),
+        ordering::Message::Certified(certified.clone()),
         ordering::Message::Prod { kind: VoteKind::Notarize, view: 1 },
         ordering::Message::WantProposal { view: 1 },
         ordering::Message::Mark(ordering::Mark { voted: 1, tag: [2; 16] }),
@@ -106,8 +106,8 @@ pub fn one_of_each_message() -> Vec<Message> {
         ordering::Message::Answer {
             nonce: 1,
             progress,
-            quorums: vec![quorum],
-            standing: ordering::Standing::Sure,
+            certificates: vec![certified],
+            credence: ordering::Credence::Sure,
             mark: None,
         },
         ordering::Message::Ticket(ticket),
@@ -181,7 +181,7 @@ fn the_ledger_takes_whatever_a_damaged_body_decodes_to() {
         body(1, &[&longest_entries(u32::MAX)[..], &[block(0, u32::MAX, u64::MAX)]].concat());
     for body in mutants(&valid, 5000).filter_map(|bytes| Body::decode(&bytes)) {
         let state = genesis.child(u64::MAX, 1, genesis.digest, body, genesis.drift);
-        assert_eq!(state.effects.standings.len(), state.entries.len());
+        assert_eq!(state.effects.admissions.len(), state.entries.len());
     }
 }
 
@@ -222,7 +222,7 @@ fn a_damaged_record_is_refused_or_decodes_to_no_more_than_it_held() {
     for record in [
         Record::Snapshot(chain.snapshots().next().unwrap().clone()),
         Record::Batch(batch),
-        Record::Quorum(proved_verdict().2),
+        Record::Certified(proved_verdict().2),
         Record::Signed(block(0, 1, 1)),
     ] {
         for bytes in mutants(&record.encode(), 3000) {

@@ -8,7 +8,7 @@ use crate::{
     timers::TICK,
 };
 use bytes::Bytes;
-use lattice_ordering::{Batch, Quorum};
+use lattice_ordering::{Batch, CertifiedBallot};
 use lattice_protocol::{
     Digest, Evidence, Finding, Header, HexBytes, Role, Seats, ValidatorId, Verdict,
 };
@@ -73,7 +73,7 @@ struct Network {
     archive: Archive,
     snapshot: Bytes,
     gap: Gap,
-    goal: Quorum,
+    goal: CertifiedBallot,
     bytes: usize,
 }
 

@@ -6,11 +6,11 @@ mod courier;
 mod decoding;
 mod encodings;
 mod histories;
-mod line;
 mod links;
 mod outbox;
 mod petitions;
 mod upkeep;
+mod waiting_blocks;
 
 use crate::{
     body::Body,

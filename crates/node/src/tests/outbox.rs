@@ -4,7 +4,7 @@ use crate::{
     outbox::Outbox,
 };
 use lattice_execution::Output;
-use lattice_ledger::{Effects, Ledger, Refusal, Standing};
+use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Entry, Evidence, Finding, PROTOCOL_VERSION, Reading, Report, Role, Secret, Signed,
@@ -14,14 +14,14 @@ use tokio::{
     time::Instant,
 };
 
-fn submit(outbox: &mut Outbox, entry: Entry) -> Receiver<Standing> {
-    let (reply, standing) = oneshot::channel();
+fn submit(outbox: &mut Outbox, entry: Entry) -> Receiver<Admissibility> {
+    let (reply, admissibility) = oneshot::channel();
     outbox.add_from_client(entry, reply, 0);
-    standing
+    admissibility
 }
 
 fn one_admissible() -> Effects {
-    Effects { standings: vec![Standing::Admissible], ..Effects::default() }
+    Effects { admissions: vec![Admissibility::Admissible], ..Effects::default() }
 }
 
 /// By a planner that has yet to find any room.
@@ -87,8 +87,11 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
 
     outbox.note_final(&[entry], &one_admissible());
     review(&mut outbox, &logged, &logged);
-    let standings = clients.map(|mut client| client.try_recv().unwrap());
-    assert_eq!(standings, [Standing::Admissible, Standing::Repeat, Refusal::OtherBlock.into()]);
+    let admissions = clients.map(|mut client| client.try_recv().unwrap());
+    assert_eq!(
+        admissions,
+        [Admissibility::Admissible, Admissibility::Repeat, Refusal::OtherBlock.into()]
+    );
     assert_eq!(outbox.len(), 0);
 }
 
@@ -99,7 +102,7 @@ fn a_copy_that_comes_between_its_logging_and_its_finality_is_a_repeat() {
     assert_eq!(outbox.due(1, &logged, Instant::now()), []);
     outbox.note_final(&[entry], &one_admissible());
     review(&mut outbox, &logged, &logged);
-    assert_eq!(client.try_recv(), Ok(Standing::Repeat));
+    assert_eq!(client.try_recv(), Ok(Admissibility::Repeat));
 }
 
 #[test]
@@ -166,7 +169,7 @@ fn an_objection_that_counts_at_the_backing_is_no_repeat() {
     outbox.due(1, &ledger(1, &[logged]), Instant::now());
     let counted = vec![(block, Evidence::new(&objection, Role::Checker))];
     outbox.note_final(&[], &Effects { counted, ..Effects::default() });
-    assert_eq!(client.try_recv(), Ok(Standing::Admissible));
+    assert_eq!(client.try_recv(), Ok(Admissibility::Admissible));
 }
 
 /// How many entries one author signs at each of these steps: an output, and the last final protocol.

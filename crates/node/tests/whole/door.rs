@@ -1,7 +1,7 @@
 //! Clients that are turned away. Shard 0's blocks are all rejected, so it has a free place every 5 s.
 
 use crate::cluster::{Cluster, pass};
-use lattice_ledger::{AlarmKind, Refusal, Standing};
+use lattice_ledger::{Admissibility, AlarmKind, Refusal};
 use lattice_protocol::{Block, Entry, HexBytes, Secret};
 use std::{
     sync::{
@@ -31,7 +31,7 @@ async fn longest_wait(slot_of: fn(u32) -> u32, hops: bool) -> Duration {
                 let entry = Entry::Block(Secret::test_producer(0, 0).sign(&network, block));
                 while !matches!(
                     nodes[node % 4].submit(entry).await,
-                    Ok(Standing::Admissible | Standing::Repeat)
+                    Ok(Admissibility::Admissible | Admissibility::Repeat)
                 ) {
                     node += usize::from(hops);
                     pass(1).await;
@@ -73,8 +73,8 @@ async fn an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes() {
     };
     let alarms = || Vec::from_iter(node.settled().ledger.alarms().iter().map(|it| it.kind));
     let sure = (4..200).flat_map(|shard| [submit(shard, 0), submit(shard, 1)]);
-    let standings = JoinSet::from_iter(sure).join_all().await;
-    assert!(standings.iter().all(|&it| it == Standing::Admissible));
+    let admissions = JoinSet::from_iter(sure).join_all().await;
+    assert!(admissions.iter().all(|&it| it == Admissibility::Admissible));
     pass(5).await;
     assert_eq!(alarms(), []);
 
@@ -111,8 +111,8 @@ async fn a_client_is_answered_while_datagrams_keep_coming() {
     let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
     let block = Block { shard: 0, slot: 0, units: 1, salt, result };
     let entry = Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block));
-    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Standing::Admissible);
+    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Admissible);
     cluster.flood(0, 500_000);
-    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Standing::Repeat);
+    assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Repeat);
     assert!(*cluster.machines[0].unread.lock().unwrap() > 0, "it waited for the last of them");
 }

@@ -481,7 +481,7 @@ async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger(
     let submit =
         |key: Secret| cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block)));
     assert_eq!(submit(Secret::test_producer(0, 1)).await, Err(Busy));
-    assert_eq!(soon(submit(newcomer(0))).await, Ok(lattice_ledger::Standing::Admissible));
+    assert_eq!(soon(submit(newcomer(0))).await, Ok(lattice_ledger::Admissibility::Admissible));
 }
 
 /// A leader that swaps what it should propose: a repeat for an empty child, or a child for a repeat.
@@ -600,8 +600,8 @@ struct Gloomy(ValidatorId, Arc<Mutex<bool>>);
 
 impl Tap for Gloomy {
     fn inbound(&mut self, _: ValidatorId, mut message: Message) -> Option<Message> {
-        if let Message::Ordering(ordering::Message::Answer { standing, .. }) = &mut message {
-            *standing = ordering::Standing::Intact;
+        if let Message::Ordering(ordering::Message::Answer { credence, .. }) = &mut message {
+            *credence = ordering::Credence::Intact;
         }
         Some(message)
     }

@@ -1,4 +1,4 @@
-//! Measures how proposals spread: every validator's real overlay and link, in virtual time.
+//! Measures how proposals spread: every validator's real replica and link, in virtual time.
 
 mod lines;
 mod report;

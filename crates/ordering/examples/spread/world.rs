@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_link::{Link, timers::TICK};
-use lattice_ordering::{Action, Batch, Claim, Message, Overlay, Standing, term_of};
+use lattice_ordering::{Action, Batch, Claim, Credence, Message, Replica, term_of};
 use lattice_protocol::{
     Committee, Digest, Genesis, Header, Rules, Secret, Signers, ValidatorId, VoteKind,
 };
@@ -32,7 +32,7 @@ enum Event {
 }
 
 struct Node {
-    overlay: Overlay,
+    replica: Replica,
     link: Link,
     uplink: Uplink,
     checking: u64,
@@ -67,22 +67,23 @@ impl Node {
     fn joined(committee: &Arc<Committee>, me: ValidatorId, link: Link, now: Instant) -> Self {
         let (seat, record) = ((me, Secret::test_validator(0, me)), (<_>::default(), Claim::Own));
         let seed = Digest::of(&[&me.to_be_bytes()]).0;
-        let mut overlay = Overlay::new(committee.clone(), seat, record, &[], seed, now);
-        overlay.tick(now);
-        for action in overlay.take_actions() {
+        let mut replica = Replica::new(committee.clone(), seat, record, &[], seed, now);
+        replica.tick(now);
+        for action in replica.take_actions() {
             let Action::Send { message: Message::Ask { nonce, progress }, .. } = action else {
                 continue;
             };
             let peers = (0..committee.rules().validators).filter(|&peer| peer != me);
             for peer in peers.take(committee.rules().quorum()) {
-                let (quorums, standing) = (Vec::new(), Standing::Sure);
-                let answer = Message::Answer { nonce, progress, quorums, standing, mark: None };
-                overlay.receive(peer, answer, now);
+                let (certificates, credence) = (Vec::new(), Credence::Sure);
+                let answer =
+                    Message::Answer { nonce, progress, certificates, credence, mark: None };
+                replica.receive(peer, answer, now);
             }
         }
-        overlay.set_fit_to_lead(true);
-        overlay.allow_deferring(true, now);
-        Self { overlay, link, uplink: Uplink { free_at: now }, checking: 0, paced_at: None }
+        replica.set_fit_to_lead(true);
+        replica.allow_deferring(true, now);
+        Self { replica, link, uplink: Uplink { free_at: now }, checking: 0, paced_at: None }
     }
 }
 
@@ -129,7 +130,7 @@ impl World {
 
     fn step(&mut self, me: ValidatorId, event: Event) {
         let (now, mut out) = (self.now, Outgoing::default());
-        let Node { overlay, link, .. } = &mut self.nodes[usize::from(me)];
+        let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         link.pace(now, &mut out);
         match event {
             Event::Datagram(datagram) => {
@@ -147,15 +148,15 @@ impl World {
             Event::Tick => {
                 link.tick(now, &mut out);
                 let round_trip = link.usual_round_trip();
-                overlay.set_delays(lattice_ordering::Delays { sync: SYNC, round_trip });
-                overlay.set_line(link.thin_line_rate(), link.loss());
-                overlay.tick(now);
+                replica.set_delays(lattice_ordering::Delays { sync: SYNC, round_trip });
+                replica.set_line(link.thin_line_rate(), link.loss());
+                replica.tick(now);
                 self.schedule(now + TICK, me, Event::Tick);
             }
             Event::Pace => {}
             Event::Checked { view } => {
-                if view == overlay.progress().view {
-                    overlay.notarize();
+                if view == replica.progress().view {
+                    replica.notarize();
                 }
             }
         }
@@ -170,22 +171,22 @@ impl World {
         {
             return self.send(me, vec![from], Message::WantProposal { view }, out);
         }
-        self.nodes[usize::from(me)].overlay.receive(from, it, self.now);
+        self.nodes[usize::from(me)].replica.receive(from, it, self.now);
     }
 
     fn propose_if_due(&mut self, me: ValidatorId) {
         let (now, validators) = (self.now, self.setting.validators);
-        let overlay = &mut self.nodes[usize::from(me)].overlay;
+        let replica = &mut self.nodes[usize::from(me)].replica;
         let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + PACE);
-        let Some(view) = overlay.view_to_propose(now).filter(|_| is_rested) else { return };
+        let Some(view) = replica.view_to_propose(now).filter(|_| is_rested) else { return };
         let first = self.views.iter().find(|it| term_of(it.number) == term_of(view));
-        if first.is_some_and(|first| now >= first.proposed + overlay.longest_term()) {
-            return overlay.resign(now);
+        if first.is_some_and(|first| now >= first.proposed + replica.longest_term()) {
+            return replica.resign(now);
         }
         let body = Bytes::from(vec![view as u8; self.setting.batch * 1000]);
-        let parent = overlay.notarization().map(|it| it.ballot.header).unwrap_or_default();
+        let parent = replica.notarization().map(|it| it.ballot.header).unwrap_or_default();
         let header = Header { view, parent, body: Digest::of(&[&body]), ..Header::default() };
-        overlay.propose(Batch { header, body }, now);
+        replica.propose(Batch { header, body }, now);
         let costs = vec![Cost::default(); validators.into()];
         let (number, notarized_after) = (view, None);
         self.views.push(View { number, leader: me, proposed: now, notarized_after, costs });
@@ -197,20 +198,20 @@ impl World {
 
     fn perform_actions(&mut self, me: ValidatorId, out: &mut Outgoing) {
         loop {
-            let actions = self.nodes[usize::from(me)].overlay.take_actions();
+            let actions = self.nodes[usize::from(me)].replica.take_actions();
             if actions.is_empty() {
                 return;
             }
             for action in actions {
                 match action {
                     Action::Send { to, message } => self.send(me, to, message, out),
-                    Action::Advanced(quorum) if quorum.ballot.kind == VoteKind::Notarize => {
-                        self.note_notarized(quorum.ballot.view);
-                        self.nodes[usize::from(me)].overlay.finalize();
+                    Action::Advanced(certified) if certified.ballot.kind == VoteKind::Notarize => {
+                        self.note_notarized(certified.ballot.view);
+                        self.nodes[usize::from(me)].replica.finalize();
                     }
                     Action::Called => {
                         let node = &mut self.nodes[usize::from(me)];
-                        node.overlay.finalize();
+                        node.replica.finalize();
                         node.checking = 0;
                     }
                     Action::Misbehaved { peer, how } => {
@@ -230,9 +231,9 @@ impl World {
     }
 
     fn check_proposal(&mut self, me: ValidatorId) {
-        let Node { overlay, checking, .. } = &mut self.nodes[usize::from(me)];
-        let view = overlay.progress().view;
-        if overlay.undecided_proposal().is_some() && std::mem::replace(checking, view) != view {
+        let Node { replica, checking, .. } = &mut self.nodes[usize::from(me)];
+        let view = replica.progress().view;
+        if replica.undecided_proposal().is_some() && std::mem::replace(checking, view) != view {
             let at = self.now + SYNC + CHECK_OF_A_KB * self.setting.batch as u32;
             self.schedule(at, me, Event::Checked { view });
         }
@@ -243,12 +244,12 @@ impl World {
         else {
             return;
         };
-        let Node { overlay, link, .. } = &mut self.nodes[usize::from(me)];
+        let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         let is_for_me = to.extract_if(.., |peer| *peer == me).count() > 0;
         let bytes = Bytes::from(postcard::to_stdvec(&message).expect("plain data"));
         link.send(&to, bytes.clone(), out);
         if is_for_me {
-            overlay.receive(me, message, self.now);
+            replica.receive(me, message, self.now);
         }
         self.count(me, |cost| cost.message_bytes_out += to.len() * bytes.len());
     }

@@ -1,7 +1,7 @@
 //! The keys of an aged network, and certificates from them at the cost of one signature.
 
 use blst::min_sig::SecretKey;
-use lattice_ordering::{Ballot, Quorum};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{
     Certificate, Committee, Digest, Header, HexBytes, Secret, Signers, VoteKind,
 };
@@ -38,11 +38,14 @@ impl FirstQuorum {
         Self { network: *committee.id(), signers, sum }
     }
 
-    pub fn finalize(&self, header: &Header) -> Quorum {
+    pub fn finalize(&self, header: &Header) -> CertifiedBallot {
         let ballot =
             Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(header, header.view - 1) };
         let signature = self.sum.sign(&ballot.message(&self.network), SIGNING_DOMAIN, &[]);
         let signature = HexBytes(signature.compress());
-        Quorum { ballot, certificate: Certificate { signers: self.signers.clone(), signature } }
+        CertifiedBallot {
+            ballot,
+            certificate: Certificate { signers: self.signers.clone(), signature },
+        }
     }
 }

@@ -50,7 +50,7 @@ impl Council {
         let slashed = (0..).zip(ledger.validators()).filter(|(_, each)| each.slashes > 0);
         let slashed = slashed.map(|(validator, _)| validator).collect();
         let is_logged = &|planned: &_, plan: &_| {
-            !ledger.standing(&Entry::Block(unsigned(super::block(planned, plan)))).may_count()
+            !ledger.admissibility(&Entry::Block(unsigned(super::block(planned, plan)))).may_count()
         };
         let coming_rules = &ledger.coming_rules();
         let outlook = Outlook { motions: &motions, coming_rules, slashed, is_logged };

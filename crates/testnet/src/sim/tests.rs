@@ -224,7 +224,7 @@ fn no_batch_is_larger_than_a_node_may_make() {
         event = [{ at = '0s', kind = 'invalid-blocks', per_minute = 400 }]";
     let timing = Timing { height_interval: Some(Duration::from_millis(1400)), ..Timing::default() };
     let mut largest = 0;
-    let watch = |_: &Ledger, effects: &Effects| largest = effects.standings.len().max(largest);
+    let watch = |_: &Ledger, effects: &Effects| largest = effects.admissions.len().max(largest);
     simulate_with(Plan::new(Scenario::parse(text).unwrap()), timing, |_, _| {}, watch);
     assert_eq!(largest, lattice_ledger::max_entries(&Scenario::parse(text).unwrap().rules));
 }

@@ -120,7 +120,7 @@ fn bytes_count(message: &Message) -> Count {
         Message::Ordering(Ordering::Proposal { .. } | Ordering::Piece(_)) => Count::ProposalBytes,
         Message::Ordering(
             Ordering::Vote(_)
-            | Ordering::Quorum(_)
+            | Ordering::Certified(_)
             | Ordering::Relay { .. }
             | Ordering::Prod { .. },
         ) => Count::VoteBytes,
@@ -170,16 +170,16 @@ impl<L, C: Clock> MeteredTap<L, C> {
             {
                 note(vote.ballot.view, Step::Voted);
             }
-            (Message::Ordering(Ordering::Relay { quorum, .. }), _) => {
-                note(quorum.ballot.view, Step::Finalized)
+            (Message::Ordering(Ordering::Relay { certified, .. }), _) => {
+                note(certified.ballot.view, Step::Finalized)
             }
-            (Message::Ordering(Ordering::Quorum(quorum)), _)
+            (Message::Ordering(Ordering::Certified(certified)), _)
                 if 2 * to.len() > self.validators.into() =>
             {
                 self.traffic.book(now).into_iter().for_each(|mut book| book.line.certified = true);
-                match quorum.ballot.kind {
-                    VoteKind::Notarize => note(quorum.ballot.view, Step::Notarized),
-                    VoteKind::Finalize => note(quorum.ballot.view, Step::Finalized),
+                match certified.ballot.kind {
+                    VoteKind::Notarize => note(certified.ballot.view, Step::Notarized),
+                    VoteKind::Finalize => note(certified.ballot.view, Step::Finalized),
                     VoteKind::Nullify => {}
                 }
             }

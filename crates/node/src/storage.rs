@@ -1,0 +1,218 @@
+//! What the node must not forget in a crash: its journal and its signing record.
+
+mod claims;
+mod statements;
+
+pub use claims::{begin_log, begin_record, lock_in, reset, trust};
+pub use statements::{Begun, Incomplete, has_begun_in, has_followed, init_record, trust_record};
+
+use crate::{
+    Fork, NodeError, Stats, chain::Chain, histories::note_of, record::Record,
+    released_votes::EngineFiles, slack::expected_sync,
+};
+use lattice_ordering::{CertifiedBallot, Claim, HoldNote, Mark, SigningRecord};
+use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
+use lattice_store::{Found, Journal, Note, SigningDisk, SigningStore, StoreError};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// Releases before this protocol could lose their record at every start, or kept none.
+const RECORD_KEPT_SINCE_PROTOCOL: u16 = 3;
+const ASKS_FIRST: &str = "the node votes once its peers have said how far the network is";
+const IF_NEW: &str =
+    "If no validator has ever run under this genesis file, stop the node and run `lattice init`";
+
+pub struct Storage {
+    journal: Journal,
+    signing: SigningStore,
+    /// The last finalization that clients were shown, which the journal gets only with its next sync.
+    note: Note,
+    /// The height of the snapshot that the journal starts with.
+    pub journal_height: u64,
+    /// The lowest view of a batch that the journal has not synced.
+    unsynced_view: Option<u64>,
+    /// When the last sync ended.
+    pub synced_at: Instant,
+    syncs: u64,
+    time_in_syncs: Duration,
+    recent_sync: Duration,
+}
+
+#[derive(Default)]
+pub struct Recovered {
+    pub certificates: Vec<CertifiedBallot>,
+    pub signed: Vec<Entry>,
+    pub record: SigningRecord,
+    pub claim: Claim,
+    pub marks: Vec<(ValidatorId, Mark)>,
+    pub holds: Vec<HoldNote>,
+    pub fork: Option<Fork>,
+}
+
+impl Storage {
+    /// Puts the journal's snapshot and batches into `chain`, and returns the rest.
+    pub fn recover(
+        (journal, records, note): (Journal, Vec<Record>, Note),
+        signing: Arc<dyn SigningDisk>,
+        (network, me): (&Digest, ValidatorId),
+        chain: &mut Chain,
+        now: Instant,
+    ) -> Result<(Self, Recovered), NodeError> {
+        let (mut recovered, mut engine_files) = (Recovered::default(), EngineFiles::default());
+        // The latest protocol and view of which the journal knows.
+        let (mut protocol, mut view) = (None, 0);
+        for record in records {
+            match record {
+                Record::Snapshot(snapshot) => chain.install(snapshot, now)?,
+                Record::Batch(batch) => {
+                    protocol = protocol.max(Some(batch.header.version));
+                    view = view.max(batch.header.view);
+                    chain.hold(batch, now);
+                }
+                Record::Marks(marks) => {
+                    protocol = protocol.max(Some(RECORD_KEPT_SINCE_PROTOCOL));
+                    recovered.marks.extend(marks);
+                }
+                Record::Hold(note) => recovered.holds.push(note),
+                Record::ReleasedCertificate(certified) => {
+                    recovered.certificates.push(certified.into())
+                }
+                Record::ReleasedEngine(writes) => {
+                    writes.into_iter().for_each(|write| engine_files.apply(write));
+                }
+                Record::Fork(fork) => recovered.fork = Some(*fork),
+                Record::ReleasedSigned(old) => {
+                    recovered.signed.extend(old.report().map(Entry::Report))
+                }
+                Record::Signed(entry) => recovered.signed.push(entry),
+                Record::Certified(certified) | Record::Continued(_, certified) => {
+                    recovered.certificates.push(certified)
+                }
+            }
+        }
+        for CertifiedBallot { ballot, .. } in &recovered.certificates {
+            (protocol, view) = (protocol.max(Some(ballot.protocol)), view.max(ballot.opens()));
+        }
+        let (signing, found) = SigningStore::open(signing, network, me)?;
+        (recovered.record, recovered.claim) = claims::decode(&found)?;
+        let is_released = matches!(protocol, Some(..RECORD_KEPT_SINCE_PROTOCOL));
+        if is_released && found == Found::Nothing {
+            recovered.claim = Claim::Inherited;
+            recovered.record.raise(view, None);
+        }
+        log_doubt(&found, &recovered.record, recovered.claim, protocol.is_some());
+        let released = engine_files.signing_record();
+        recovered.record.raise(released.voted, released.lock.as_ref());
+        let mut storage = Self {
+            journal,
+            signing,
+            note,
+            journal_height: chain.snapshot_height(),
+            unsynced_view: None,
+            synced_at: now,
+            syncs: 0,
+            time_in_syncs: Duration::ZERO,
+            recent_sync: Duration::ZERO,
+        };
+        // What was read may be only in the page cache, after a failed sync.
+        storage.save(&recovered.record, recovered.claim)?;
+        if is_released {
+            // From now on this journal cannot stand in for a record that goes missing.
+            storage.append(&Record::Marks(Vec::new()));
+            storage.sync()?;
+        }
+        Ok((storage, recovered))
+    }
+
+    /// It is durable after the next [`Self::sync`].
+    pub fn append(&mut self, record: &Record) {
+        if let Record::Batch(batch) = record {
+            self.unsynced_view = self.unsynced_view.into_iter().chain([batch.header.view]).min();
+        }
+        self.journal.append(&record.encode());
+    }
+
+    /// Blocks the node's loop, which has nothing to do that matters more than what waits for this.
+    pub fn sync(&mut self) -> Result<(), NodeError> {
+        self.unsynced_view = None;
+        self.timed(|storage| storage.journal.sync())
+    }
+
+    /// A batch's verdicts follow from the journal alone: that is what makes them durable (P2).
+    pub fn prepare_to_vote(
+        &mut self,
+        view: u64,
+        record: Option<&(SigningRecord, Claim)>,
+    ) -> Result<(), NodeError> {
+        if self.unsynced_view.is_some_and(|unsynced| unsynced <= view) {
+            self.sync()?;
+        }
+        record.map_or(Ok(()), |(record, claim)| self.save(record, *claim))
+    }
+
+    /// After this, a restart comes back to the height that `finalization` names, whatever peers say.
+    pub fn prepare_to_show(
+        &mut self,
+        committee: &Committee,
+        finalization: &CertifiedBallot,
+    ) -> Result<(), NodeError> {
+        self.prepare_to_vote(finalization.ballot.view, None)?;
+        Ok(self.note.write(&note_of(committee, finalization))?)
+    }
+
+    /// Replaces all that the journal holds.
+    pub fn restart_journal(&mut self, height: u64, records: &[Vec<u8>]) -> Result<(), NodeError> {
+        (self.journal_height, self.unsynced_view) = (height, None);
+        Ok(self.journal.restart(records)?)
+    }
+
+    pub fn has_unsynced(&self) -> bool {
+        self.journal.has_unsynced()
+    }
+
+    pub fn recent_sync(&self) -> Duration {
+        self.recent_sync
+    }
+
+    pub fn fill_in(&self, stats: &mut Stats) {
+        stats.syncs = self.syncs;
+        stats.sync_us = self.time_in_syncs.as_micros() as u64;
+        stats.recent_sync_us = self.recent_sync.as_micros() as u64;
+    }
+
+    fn save(&mut self, record: &SigningRecord, claim: Claim) -> Result<(), NodeError> {
+        self.timed(|storage| storage.signing.save(claims::encode(record, claim)))
+    }
+
+    fn timed(
+        &mut self,
+        sync: impl FnOnce(&mut Self) -> Result<(), StoreError>,
+    ) -> Result<(), NodeError> {
+        let started = Instant::now();
+        sync(self)?;
+        self.synced_at = Instant::now();
+        let took = self.synced_at - started;
+        self.syncs += 1;
+        self.time_in_syncs += took;
+        self.recent_sync = expected_sync(self.recent_sync, took);
+        Ok(())
+    }
+}
+
+fn log_doubt(found: &Found, record: &SigningRecord, claim: Claim, has_history: bool) {
+    let is_blank = *record == SigningRecord::default();
+    let doubt = match (claim, found) {
+        (Claim::Own | Claim::Trusted | Claim::First, _) => return,
+        (Claim::Inherited, _) => "an earlier release's, and may be a copy",
+        (Claim::BesideStrays, _) => "in doubt since over a third of the validators have strayed",
+        (_, Found::Damage) => "damaged or gone",
+        (Claim::Lost, Found::Nothing | Found::Record(_)) if is_blank && !has_history => {
+            return tracing::warn!("this node has no signing record: {ASKS_FIRST}. {IF_NEW}");
+        }
+        (Claim::Lost, Found::Nothing) => "missing",
+        (Claim::Lost, _) => "a copy, or has not been confirmed since it was made",
+        _ if is_blank => "empty since a reset or a loss",
+        _ => "older than this validator's last vote",
+    };
+    tracing::warn!("the signing record is {doubt}: {ASKS_FIRST}");
+}

@@ -1,0 +1,113 @@
+//! What operators state because no file can: that a history has yet to begin, and that a copied
+//! signing record has all its votes. Files can only show such a statement to be false.
+
+use super::claims::{self, begin_log, reset, trust};
+use crate::{NodeError, has_batch_past_anchor, record::Record};
+use lattice_ordering::{Claim, SigningRecord};
+use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
+use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore, StoreError};
+use std::sync::Arc;
+
+/// Why this validator's part in the history has begun already.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Begun {
+    #[error("it was initialised before")]
+    Initialised,
+    #[error("its signing record holds votes")]
+    Voted,
+    #[error("it has had a signing record, which has since been lost, damaged, copied or reset")]
+    Forgotten,
+    #[error("its data folder holds heights")]
+    Stored,
+}
+
+/// Why a signing record cannot have all its validator's votes.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Incomplete {
+    #[error("it holds no vote")]
+    Blank,
+    #[error(
+        "it was lost, damaged or reset, or a later vote is known, or over a third of its peers have strayed"
+    )]
+    RolledBack,
+}
+
+/// Whether the folder holds any batch of the history in force. It writes nothing.
+pub fn has_begun_in(disk: Arc<dyn Disk>, genesis: &Committee) -> Result<bool, NodeError> {
+    if genesis.anchored_view() > 0 {
+        return has_batch_past_anchor(genesis, disk);
+    }
+    let is_height = |record: &Vec<u8>| match postcard::from_bytes(record) {
+        Ok(Record::Certified(certified)) => certified.ballot.kind != VoteKind::Nullify,
+        Ok(record) => matches!(record, Record::Batch(_) | Record::Snapshot(_)),
+        Err(_) => true,
+    };
+    let journal = Journaled::read(&*disk, genesis.id())?;
+    let files = [DataFile::Verdicts, DataFile::Handovers, DataFile::Note];
+    Ok(journal.is_some_and(|journal| journal.records.iter().any(is_height))
+        || files.into_iter().any(|file| !disk.len(file).is_ok_and(|len| len == 0)))
+}
+
+/// Whether the folder holds a certificate of this continued history, which is then one of its network's.
+pub fn has_followed(disk: &dyn Disk, network: &Digest, history: &Digest) -> bool {
+    let is_of_it = |record: &Vec<u8>| matches!(postcard::from_bytes(record), Ok(Record::Continued(its, _)) if its == *history);
+    Journaled::read(disk, network).ok().flatten().is_some_and(|it| it.records.iter().any(is_of_it))
+}
+
+/// In a continued history every record is locked on the anchor from its start.
+fn holds_votes(record: &SigningRecord, genesis: &Committee) -> bool {
+    record.voted.max(record.locked_view()) > genesis.anchored_view()
+}
+
+/// [`begin_log`], unless the record shows a past. A node that was started too early leaves a blank one.
+pub fn init_record(
+    signing: Arc<dyn SigningDisk>,
+    genesis: &Committee,
+    me: ValidatorId,
+) -> Result<Result<(), Begun>, NodeError> {
+    if genesis.anchored_view() > 0 {
+        free_if_unused(&signing, genesis, me)?;
+    }
+    let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
+    let (record, claim) = claims::decode(&found)?;
+    match (claim, found) {
+        _ if holds_votes(&record, genesis) => Ok(Err(Begun::Voted)),
+        (Claim::Lost, Found::Nothing | Found::Record(_)) => {
+            begin_log(signing, genesis.history(), me).map(Ok)
+        }
+        (Claim::First | Claim::Own | Claim::Trusted, _) => Ok(Err(Begun::Initialised)),
+        _ => Ok(Err(Begun::Forgotten)),
+    }
+}
+
+/// Each run of `genesis --continue` makes another history, and operators may first prepare for the wrong one.
+fn free_if_unused(
+    signing: &Arc<dyn SigningDisk>,
+    genesis: &Committee,
+    me: ValidatorId,
+) -> Result<(), NodeError> {
+    let opened = SigningStore::open(signing.clone(), genesis.history(), me);
+    let Err(StoreError::OtherSigner { network: other, .. }) = opened else { return Ok(()) };
+    let (_, found) = SigningStore::open(signing.clone(), &other, me)?;
+    let (record, claim) = claims::decode(&found)?;
+    let is_unused =
+        record == SigningRecord::default() && matches!(claim, Claim::First | Claim::Lost);
+    if is_unused { reset(signing.clone(), &other, me) } else { Ok(()) }
+}
+
+/// [`trust`], unless the record is known to lack votes.
+pub fn trust_record(
+    signing: Arc<dyn SigningDisk>,
+    genesis: &Committee,
+    me: ValidatorId,
+) -> Result<Result<(), Incomplete>, NodeError> {
+    let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
+    let (record, claim) = claims::decode(&found)?;
+    match claim {
+        Claim::RolledBack | Claim::Released | Claim::Strayed | Claim::BesideStrays => {
+            Ok(Err(Incomplete::RolledBack))
+        }
+        Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
+        _ => trust(signing, genesis.history(), me).map(Ok),
+    }
+}

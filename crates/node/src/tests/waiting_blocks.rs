@@ -1,0 +1,151 @@
+use super::{SECOND, block, ledger};
+use crate::{Message, waiting_blocks::WaitingBlocks};
+use lattice_ledger::{Admissibility, Chance, Ledger, Refusal};
+use lattice_planner::{Planner, Pool};
+use lattice_protocol::{
+    Block, Digest, Entry, Finding, Hello, Reading, Report, Rules, Signed, ValidatorId,
+};
+use tokio::time::Instant;
+
+fn join(line: &mut WaitingBlocks, slot: u32, now: Instant) {
+    let Entry::Block(block) = block(0, slot, 1) else { unreachable!() };
+    line.join(block, &ledger(0, &[]), now);
+}
+
+/// Slots, and their waits in seconds.
+fn told(
+    line: &mut WaitingBlocks,
+    leader: ValidatorId,
+    ledger: &Ledger,
+    now: Instant,
+) -> Vec<(u32, u64)> {
+    let due = line.due(leader, ledger, now).into_iter();
+    due.map(|(block, waited_us)| (block.message.slot, waited_us / 1_000_000)).collect()
+}
+
+#[test]
+fn a_block_keeps_its_place_while_its_shard_is_full_and_until_it_is_logged() {
+    let (mut line, start) = (WaitingBlocks::default(), Instant::now());
+    let full = ledger(1, &Vec::from_iter((100..164).map(|slot| block(0, slot, 1))));
+    for (slot, at) in [(9, 0), (3, 4), (9, 6)] {
+        join(&mut line, slot, start + at * SECOND);
+    }
+    line.review(&full);
+    assert_eq!(told(&mut line, 1, &full, start + 30 * SECOND), [(9, 30), (3, 26)]);
+    line.review(&ledger(2, &[block(0, 9, 1)]));
+    assert_eq!(told(&mut line, 2, &full, start + 31 * SECOND), [(3, 27)]);
+}
+
+#[test]
+fn each_leader_is_told_once_and_then_every_five_seconds() {
+    let (mut line, start, empty) = (WaitingBlocks::default(), Instant::now(), ledger(1, &[]));
+    join(&mut line, 1, start);
+    let is_told =
+        |at: &u32| !told(&mut line, u16::from(*at > 9), &empty, start + *at * SECOND).is_empty();
+    assert_eq!(Vec::from_iter((0..16).filter(is_told)), [2, 7, 10, 15]);
+}
+
+#[test]
+fn of_a_long_line_leaders_hear_the_oldest_and_those_that_are_asked_for() {
+    let (mut line, start, empty) = (WaitingBlocks::default(), Instant::now(), ledger(1, &[]));
+    (0..1000).for_each(|slot| join(&mut line, slot, start));
+    [200, 900].into_iter().for_each(|slot| join(&mut line, slot, start + 9 * SECOND));
+    let slots = told(&mut line, 1, &empty, start + 10 * SECOND).into_iter().map(|it| it.0);
+    assert_eq!(Vec::from_iter(slots), Vec::from_iter((0..64).chain([200])));
+}
+
+#[test]
+fn the_lines_of_many_shards_are_told_in_messages_that_a_link_can_carry() {
+    let rules = Rules { validators: 4, shards: 40, backers: 1, checkers: 1, ..Rules::default() };
+    let (mut line, start, empty) = (WaitingBlocks::default(), Instant::now(), Ledger::new(&rules));
+    let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
+    for (shard, slot) in (0..40).flat_map(|shard| (0..256).map(move |slot| (shard, slot))) {
+        line.join(Signed { message: Block { shard, slot, ..message }, signature }, &empty, start);
+    }
+    let due = line.due(1, &empty, start + 2 * SECOND);
+    assert!((1 << 10..512 << 10).contains(&Message::Waiting(due).encode().len()));
+}
+
+/// One node's line before an ever new leader. `backlog` blocks wait out a long outage, and then the
+/// producer keeps the shard full with 2,000 more. Returns how many blocks are refused for good.
+fn lost_after_an_outage(backlog: u32, slot_of: fn(u32) -> u32) -> usize {
+    let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
+    let made = |nth| Signed { message: Block { slot: slot_of(nth), ..message }, signature };
+    let (mut line, mut ledger, start) = (WaitingBlocks::default(), ledger(0, &[]), Instant::now());
+    let hello = |validator| Hello { validator, seen_us: 0, probe_ns: 1_000_000 };
+    let mut entries =
+        [0, 1, 2, 3].map(|id| Entry::Hello(Signed { message: hello(id), signature })).to_vec();
+    let (mut planner, mut next, mut lost) = (Planner::default(), backlog, 0);
+    let mut waiting = Vec::from_iter((0..backlog).map(|nth| (nth, made(nth))));
+    waiting.iter().for_each(|&(_, block)| line.join(block, &ledger, start));
+    for height in 1..2000 {
+        let now = start + 300 * SECOND + height * SECOND / 2;
+        let chance = Chance { beacon: Digest::default(), term: height.into(), starts_term: true };
+        let effects = ledger.apply(u64::from(height) * 500_000, chance, &entries, &[]);
+        planner.follow(&ledger, &effects);
+        line.review(&ledger);
+        waiting.retain(|&(_, block)| {
+            let admissibility = ledger.admissibility(&Entry::Block(block));
+            lost += usize::from(matches!(
+                admissibility,
+                Admissibility::Refused(Refusal::SlotTooOld(_))
+            ));
+            admissibility.may_count()
+                && effects.logged.iter().all(|it| it.slot != block.message.slot)
+        });
+        if waiting.iter().all(|&(nth, _)| nth >= backlog) {
+            return lost;
+        }
+        let is_flooding = |next| height > 8 && next < backlog + 2000;
+        while is_flooding(next) && waiting.iter().filter(|&&(nth, _)| nth >= backlog).count() < 14 {
+            waiting.push((next, made(next)));
+            next += 1;
+        }
+        // The backlog's clients come back every 3 s, in no order.
+        waiting.sort_by_key(|&(nth, _)| (nth + height).wrapping_mul(2_654_435_761));
+        let mut pool = Pool::default();
+        for &(nth, block) in waiting.iter().filter(|it| it.0 >= backlog || (it.0 + height) % 6 == 0)
+        {
+            line.join(block, &ledger, now);
+            pool.add(0, Vec::from_iter((nth >= backlog).then_some(Entry::Block(block))));
+        }
+        pool.add_waiting(0, line.due(height as u16 % 4, &ledger, now), ledger.now_us());
+        entries = pool.select(&ledger, &planner, 1000, |_| true).entries;
+        let reading = Reading {
+            finding: Finding::Valid,
+            time_us: 1,
+            ratio_ppm: 1_000_000,
+            probe_ns: 1_000_000,
+        };
+        for (block, validator) in
+            effects.logged.iter().flat_map(|&it| (0..4).map(move |id| (it, id)))
+        {
+            entries.push(Entry::Report(Signed {
+                message: Report { validator, block, reading },
+                signature,
+            }));
+        }
+    }
+    panic!("the backlog was passed over for 1,000 s");
+}
+
+#[test]
+fn no_block_of_an_overtaken_backlog_is_lost_whatever_the_gaps_between_its_slots() {
+    let numberings: [fn(u32) -> u32; 4] =
+        [|nth| nth, |nth| 2 * nth, |nth| 6000 * nth + nth * nth % 5000, |nth| 1_000_000 - 3 * nth];
+    assert_eq!(numberings.map(|slot_of| lost_after_an_outage(250, slot_of)), [0; 4]);
+}
+
+#[test]
+fn nor_of_one_that_is_far_longer_than_a_nodes_line() {
+    assert_eq!(lost_after_an_outage(3000, |nth| 2 * nth), 0);
+}
+
+/// A node takes blocks by the newest committee that it knows, and its ledger may be an era behind.
+#[test]
+fn a_block_of_a_shard_that_the_ledger_has_yet_to_add_is_not_told_of() {
+    let (mut line, now, behind) = (WaitingBlocks::default(), Instant::now(), ledger(1, &[]));
+    let Entry::Block(early) = block(behind.rules().shards, 1, 1) else { unreachable!() };
+    line.join(early, &behind, now);
+    assert_eq!(told(&mut line, 1, &behind, now + 30 * SECOND), []);
+}

@@ -1,0 +1,121 @@
+//! Collecting other nodes' votes. With exactly a quorum up one lost datagram would cost the term,
+//! so a collector asks the silent again and again.
+
+use super::{Replica, Topic, tally::Tally};
+use crate::{
+    Ballot, Message, TERM_VIEWS, Vote,
+    timers::{PROD_EVERY, PRODDING_LASTS},
+};
+use lattice_protocol::{ValidatorId, VoteKind};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// At 30% loss each way one prod brings a vote half of the time, and three nearly always do.
+pub const MOST_COPIES: usize = 3;
+/// Up to so many peers get those copies even if no loss has been seen.
+const FEW_SILENT: usize = 64;
+/// While so many votes come in a tick, the rest are on their way, and prods would only hold them up.
+const FLOWING_VOTES: usize = 8;
+/// Liars can make votes trickle in, so they put prods off by only so many ticks.
+const MOST_TICKS_OF_FLOW: u8 = 5;
+
+#[derive(Default)]
+pub struct Collection {
+    pub tally: Tally,
+    /// Since the last tick.
+    new_votes: usize,
+    prodding: Option<Prodding>,
+}
+
+impl Collection {
+    pub fn is_flowing(&self) -> bool {
+        self.new_votes >= FLOWING_VOTES
+    }
+}
+
+struct Prodding {
+    next: Instant,
+    until: Instant,
+    has_begun: bool,
+    ticks_of_flow: u8,
+}
+
+impl Replica {
+    /// The pause between two repairs of one loss. It leaves out the stretch, which loss makes grow.
+    pub(super) fn repair_pause(&self) -> Duration {
+        PROD_EVERY.max(self.timeouts.delays.round_trip / 2)
+    }
+
+    /// Takes such votes from now on, and soon asks for those that have not come.
+    pub(super) fn collect(&mut self, topic: Topic, now: Instant) {
+        // No vote is on its way to a volunteer, and in a hunt each term would pay for the pause.
+        let is_urgent = topic.1 == VoteKind::Nullify && self.timeouts.is_hunt();
+        let next = if is_urgent { now } else { now + self.repair_pause() };
+        let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
+        let prodding = &mut self.collections.entry(topic).or_default().prodding;
+        prodding
+            .get_or_insert(Prodding { next, until, has_begun: false, ticks_of_flow: 0 })
+            .until = until;
+    }
+
+    pub(super) fn prod_the_silent(&mut self, now: Instant) {
+        let (next, mut prods) = (now + self.repair_pause(), Vec::new());
+        let (seats, is_lossy) = (self.committee.seats(), self.is_lossy());
+        for (&(view, kind), collection) in &mut self.collections {
+            let is_flowing = collection.is_flowing();
+            let Collection { tally, new_votes, prodding } = collection;
+            *new_votes = 0;
+            prodding.take_if(|prodding| now >= prodding.until);
+            if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
+                if is_flowing && !is_lossy && prodding.ticks_of_flow < MOST_TICKS_OF_FLOW {
+                    prodding.ticks_of_flow += 1;
+                    continue;
+                }
+                prodding.next = next;
+                let silent: Vec<_> = seats.ids().filter(|&peer| !tally.has(peer)).collect();
+                // While most are silent they are more likely busy, and copies would be dear.
+                let is_few = silent.len() * 3 <= seats.count() * 2
+                    && (is_lossy || silent.len() <= FEW_SILENT);
+                let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
+                let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
+                prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));
+            }
+        }
+        prods.into_iter().for_each(|(silent, prod)| self.send(silent, prod));
+    }
+
+    pub(super) fn on_vote(&mut self, from: ValidatorId, vote: Vote, now: Instant) {
+        let (Ballot { kind, view, .. }, current) = (vote.ballot, self.progress().view);
+        if kind == VoteKind::Nullify {
+            if vote.ballot != Ballot::nullify(view) {
+                return self.blame(from, "sent a bad vote");
+            }
+            if (current..current + 2 * TERM_VIEWS).contains(&view) {
+                self.collections.entry((view, kind)).or_default();
+            }
+            if vote.ballot == Ballot::nullify(current) && self.leader(current) == Some(from) {
+                self.give_up(now);
+            }
+        }
+        let Some(Collection { tally, new_votes, .. }) = self.collections.get_mut(&(view, kind))
+        else {
+            return;
+        };
+        *new_votes += usize::from(!tally.has(from));
+        let count = tally.add(from, vote, &self.committee);
+        count.forgers.into_iter().for_each(|peer| self.blame(peer, "forged a vote"));
+        let Some(certified) = count.certified else { return };
+        self.collections.remove(&(view, kind));
+        self.announce(&certified);
+        if kind == VoteKind::Notarize {
+            // Most of the others hold too, and would be prodded in vain.
+            if !self.is_holding() {
+                self.collect((view, VoteKind::Finalize), now);
+            }
+            if let Some(held) = self.proposals.get(&view) {
+                self.timeouts.note_led_view(now - held.since);
+            }
+        }
+        self.learn(certified, now);
+    }
+}

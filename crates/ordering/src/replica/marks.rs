@@ -1,0 +1,172 @@
+//! Finding out that this node's signing record has gone back in time, which its disk cannot show.
+//!
+//! The evidence is always a signature of the node's own, so no peer can accuse it falsely: its vote
+//! in a certificate, or a *mark* that it left with its peers in an earlier run. A node that is too
+//! slow ever to be in a certificate still leaves marks.
+
+use super::{Action, Claim, Replica};
+use crate::{CertifiedBallot, Message, timers::MARK_REPEATED_AFTER};
+use lattice_link::timers::SECOND;
+use lattice_protocol::{Digest, Secret, ValidatorId, VoteKind};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tokio::time::Instant;
+
+/// One datagram may be lost.
+const TIMES_SENT: u8 = 2;
+/// All leave theirs as a hold ends. At once, a large network's would hold up its first finalization.
+const TOLD_A_TICK: usize = 6;
+/// By all validators together, where few are lost. Second copies would otherwise crowd out the log.
+const REPEATED_A_SECOND: u32 = 3000;
+
+/// A validator's note to itself: its record on disk has reached this view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub voted: u64,
+    /// Only its maker can make or check it.
+    pub tag: [u8; 16],
+}
+
+impl Mark {
+    pub fn new(network: &Digest, secret: &Secret, voted: u64) -> Self {
+        let parts = [b"lattice-mark", &secret.seed().0[..], &network.0, &voted.to_be_bytes()];
+        Self { voted, tag: *Digest::of(&parts).0.first_chunk().expect("32 bytes") }
+    }
+}
+
+pub struct Marks {
+    /// No vote or mark that this node made before it started is for a later view, if its record is right.
+    pub covered: u64,
+    /// Each peer's last, and the view in which it came.
+    held: BTreeMap<ValidatorId, (Mark, u64)>,
+    /// Those that this run has had before its present one, with which it may have made marks.
+    former_keys: Vec<Secret>,
+    sent: u8,
+    /// How many peers have been sent it this time.
+    told: usize,
+    next: Instant,
+}
+
+impl Marks {
+    pub fn new(covered: u64, now: Instant) -> Self {
+        Self {
+            covered,
+            held: BTreeMap::new(),
+            former_keys: Vec::new(),
+            sent: 0,
+            told: 0,
+            next: now,
+        }
+    }
+
+    pub fn of(&self, peer: ValidatorId) -> Option<Mark> {
+        self.held.get(&peer).map(|&(mark, _)| mark)
+    }
+}
+
+impl Replica {
+    /// Those that peers have left here, for the journal.
+    pub fn marks(&self) -> Vec<(ValidatorId, Mark)> {
+        self.marks.held.iter().map(|(&peer, &(mark, _))| (peer, mark)).collect()
+    }
+
+    /// Takes those of the journal, oldest first.
+    pub fn recall_marks(&mut self, marks: Vec<(ValidatorId, Mark)>) {
+        self.marks.held.extend(marks.into_iter().map(|(peer, mark)| (peer, (mark, 0))));
+    }
+
+    /// Once this run has saved a vote, so that the mark tells it from every earlier run. And anew under
+    /// each key, since a disk that goes back may never hold those in between.
+    pub(super) fn leave_mark_if_due(&mut self, now: Instant) {
+        // It would take the place of the mark that a witness is to show.
+        if self.is_holding() {
+            return;
+        }
+        let Marks { covered, sent, next, .. } = self.marks;
+        let has_voted = self.saved_voted > covered.max(self.committee.first_view() - 1);
+        if sent == TIMES_SENT || now < next || !has_voted {
+            return;
+        }
+        // Each node begins after itself, so that not all tell the same ones at once.
+        let mut peers = Vec::from_iter(self.others());
+        peers.sort_by_key(|&peer| peer < self.me);
+        let to = Vec::from_iter(peers.iter().copied().skip(self.marks.told).take(TOLD_A_TICK));
+        self.marks.told += to.len();
+        if sent > 0 && !self.is_lossy() {
+            self.marks.next = now + SECOND * (to.len() * peers.len()) as u32 / REPEATED_A_SECOND;
+        }
+        if self.marks.told >= peers.len() {
+            let Marks { sent, told, next, .. } = &mut self.marks;
+            (*sent, *told, *next) = (*sent + 1, 0, now + MARK_REPEATED_AFTER);
+        }
+        let mark = Mark::new(self.committee.history(), &self.secret, self.saved_voted);
+        self.send(to, Message::Mark(mark));
+    }
+
+    /// One in a view, so that no peer can fill the journal.
+    pub(super) fn on_mark(&mut self, from: ValidatorId, mark: Mark) {
+        let view = self.progress().view;
+        if self.marks.held.get(&from).is_none_or(|&(held, since)| held != mark && since < view) {
+            self.marks.held.insert(from, (mark, view));
+            self.actions.push(Action::Keep(from, mark));
+        }
+    }
+
+    pub(super) fn check_own_mark(&mut self, mark: Mark) {
+        let mut keys = self.marks.former_keys.iter().chain(std::iter::once(&self.secret));
+        if keys.any(|key| mark == Mark::new(self.committee.history(), key, mark.voted)) {
+            self.doubt_record(self.claim_after(mark.voted, None), mark.voted);
+        }
+    }
+
+    /// As an era begins, all the evidence that peers hold is of the one before.
+    pub(super) fn check_last_era(&mut self, secret: Secret, ending: &CertifiedBallot) {
+        if secret.seed() != self.secret.seed() {
+            self.marks.former_keys.push(secret);
+            (self.marks.sent, self.marks.told) = (0, 0);
+        }
+        // A new operator has no vote yet, and the seat's signature is its predecessor's.
+        if self.marks.covered > 0 {
+            self.check_own_vote(ending);
+        }
+    }
+
+    /// Takes votes that have been verified.
+    pub fn check_own_vote(&mut self, certified: &CertifiedBallot) {
+        self.doubt_record(self.claim_after_vote(certified), certified.ballot.view);
+    }
+
+    /// A nullify vote leaves no trace in the record.
+    pub(super) fn claim_after_vote(
+        &self,
+        CertifiedBallot { ballot, certificate }: &CertifiedBallot,
+    ) -> Option<Claim> {
+        let is_own = ballot.kind != VoteKind::Nullify && certificate.signers.contains(self.me);
+        is_own.then(|| self.claim_after(ballot.view, Some(ballot.header))).flatten()
+    }
+
+    /// What a signature of this node's would make of its claim, if it changes that: a vote for
+    /// `batch`, or else a mark (`docs/recovery.md`, rules T1 and H4).
+    fn claim_after(&self, view: u64, batch: Option<Digest>) -> Option<Claim> {
+        if self.was_not_signed_in_hold(view, batch) {
+            return (!self.has_strayed()).then_some(Claim::Strayed);
+        }
+        // A copy is in doubt anyway, but its operator must not be able to trust it any more.
+        let is_known =
+            matches!(self.claim, Claim::RolledBack | Claim::Strayed | Claim::BesideStrays);
+        (!is_known && self.joined().is_none() && view > self.marks.covered)
+            .then_some(Claim::RolledBack)
+    }
+
+    /// The claim is saved, since the witness may be gone at the next start.
+    fn doubt_record(&mut self, claim: Option<Claim>, signed: u64) {
+        let Some(claim) = claim else { return };
+        tracing::warn!(
+            signed,
+            recorded = self.marks.covered,
+            "the signing record lacks a vote of this validator's: it was lost, or an old one has come \
+             back. The node votes once its peers have shown how far the network is"
+        );
+        if claim == Claim::Strayed { self.leave_as(claim) } else { self.save_claim(claim) }
+    }
+}

@@ -1,0 +1,236 @@
+//! Whom a node believes about how far the network is, as it starts (`docs/recovery.md`, rules S1 to S5).
+//!
+//! A finalization rests on a quorum's locks. Only a node that has all of its own can say that the log
+//! got no further, so the answers must include such a node from every possible quorum. No node is
+//! taken for one without evidence, and a node that lacks it waits.
+//!
+//! A disk that has gone back in time looks like any other, and its witnesses may be down or wiped. So
+//! a node that has been stopped is believed only if it is one of what a power cut leaves: a whole
+//! quorum with their own records, which have checked theirs against its disk, as it has against theirs.
+
+mod credences;
+
+pub use credences::Credence;
+
+use crate::{Progress, term::last_view_of_term};
+use credences::Standings;
+use lattice_protocol::{Rules, Seats, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+/// What a node knows of its signing record from its own disk. It is saved with the record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// It is missing, or a copy.
+    #[default]
+    Lost,
+    /// It is in the file that this node wrote, though an old disk that comes back looks the same.
+    Own,
+    /// It is known to lack votes: a peer has shown one, or it was reset or damaged.
+    RolledBack,
+    /// An earlier release left it, and nothing says whether it is a copy.
+    Inherited,
+    /// Its operator has made it for the start of a history, and the node has not joined since.
+    First,
+    /// Its operator has said that it has all this validator's votes.
+    Trusted,
+    /// Release 0.4.0 saved this after a reset. It is read as `RolledBack`.
+    Released,
+    /// It was found to be rolled back only after it had notarized in a hold.
+    Strayed,
+    /// Over a third have said that of theirs, so its newest certificates may be a rival's.
+    BesideStrays,
+}
+
+impl Claim {
+    /// Only a finalization that is made without such a node settles what was notarized (rule H4).
+    pub fn awaits_finalization(self) -> bool {
+        matches!(self, Self::Strayed | Self::BesideStrays)
+    }
+}
+
+/// Who has answered, this node included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answers {
+    pub all: usize,
+    /// Those that are believed.
+    pub intact: usize,
+}
+
+impl Answers {
+    /// So many leave no quorum among the rest.
+    pub fn intact_needed(rules: &Rules) -> usize {
+        rules.faulty() + 1
+    }
+}
+
+/// What a node goes by, besides its claim and the answers.
+#[derive(Clone, Copy)]
+pub struct Outlook<'a> {
+    pub seats: &'a Seats,
+    pub ours: Progress,
+    /// Whether distant peers have had the time to answer.
+    pub has_listened: bool,
+    /// Whether it knows of any batch of the history in force.
+    pub has_begun: bool,
+}
+
+/// With this node.
+fn is_backed(answers: &Standings, Outlook { seats, has_begun, .. }: Outlook) -> bool {
+    answers.count(|credence| credence.is_backing(has_begun)) + 1 >= seats.quorum()
+}
+
+pub enum Rejoin {
+    Asking {
+        answers: Standings,
+        /// A node in doubt may have cast a finalize vote up to this view, which a leader may still
+        /// hold. So it asks again, of peers that are past it and will add none of theirs.
+        forgotten: Option<u64>,
+    },
+    Joined {
+        view: u64,
+    },
+}
+
+impl Rejoin {
+    pub fn new() -> Self {
+        Self::Asking { answers: Standings::default(), forgotten: None }
+    }
+
+    pub fn is_asking(&self, ours: Progress) -> bool {
+        matches!(self, Self::Asking { forgotten, .. } if *forgotten < Some(ours.view))
+    }
+
+    pub fn answer_of(&self, peer: ValidatorId) -> Option<Credence> {
+        let Self::Asking { answers, .. } = self else { return None };
+        answers.of(peer)
+    }
+
+    /// Takes a fresh answer, once we have come as far as it claims.
+    pub fn note(&mut self, peer: ValidatorId, credence: Credence, theirs: Progress, claim: Claim) {
+        // Rule H4: only a finalization that is made without this node settles what it notarized.
+        let reached = if claim.awaits_finalization() { theirs.finalized } else { theirs.view };
+        if let Self::Asking { answers, forgotten } = self
+            && Some(reached) > *forgotten
+        {
+            answers.insert(peer, credence);
+        }
+    }
+
+    fn has_heard_all(&self, seats: &Seats) -> bool {
+        matches!(self, Self::Asking { answers, .. } if answers.len() + 1 == seats.count())
+    }
+
+    /// Whether it is in the first round, and too few have answered.
+    pub fn lacks_a_quorum(&self, seats: &Seats) -> bool {
+        matches!(self, Self::Asking { answers, forgotten: None } if answers.len() + 1 < seats.quorum())
+    }
+
+    /// Whether every peer that is up has had its say.
+    pub fn has_heard_enough(&self, Outlook { seats, has_listened, .. }: Outlook) -> bool {
+        let Self::Asking { answers, .. } = self else { return true };
+        self.has_heard_all(seats) || (answers.len() + 1 >= seats.quorum() && has_listened)
+    }
+
+    /// Whether those who are up, if they hear of nothing better, will back one another.
+    pub fn has_quorum_of_own_records(&self, claim: Claim, outlook: Outlook) -> bool {
+        let Self::Asking { answers, .. } = self else { return false };
+        let own = usize::from(self.credence(claim, outlook).has_own_record());
+        answers.count(Credence::has_own_record) + own >= outlook.seats.quorum()
+    }
+
+    /// Tells the answers that must get better before this node can take its next step. While it
+    /// listens, so do the peers that started with it.
+    pub fn awaited(&self, outlook: Outlook) -> impl Fn(Credence) -> bool + use<> {
+        let is_backed = matches!(self, Self::Asking { answers, .. } if is_backed(answers, outlook));
+        let (has_listened, has_begun) = (self.has_heard_enough(outlook), outlook.has_begun);
+        move |it| has_listened && !if is_backed { it.is_intact() } else { it.is_backing(has_begun) }
+    }
+
+    /// This node's own.
+    fn credence(&self, claim: Claim, outlook: Outlook) -> Credence {
+        let Self::Asking { answers, forgotten } = self else { return Credence::Sure };
+        let (seats, has_heard_enough) = (outlook.seats, self.has_heard_enough(outlook));
+        let own = if is_backed(answers, outlook) { Credence::Intact } else { Credence::Own };
+        match claim {
+            Claim::Strayed => Credence::Strayed,
+            _ if forgotten.is_some() => Credence::Doubtful,
+            Claim::Trusted if has_heard_enough => Credence::Intact,
+            Claim::First if !outlook.has_begun => Credence::First,
+            Claim::Own | Claim::First if has_heard_enough => own,
+            Claim::Own | Claim::First => Credence::Listening,
+            Claim::Inherited if self.has_heard_all(seats) => own,
+            _ => Credence::Doubtful,
+        }
+    }
+
+    /// What this node tells `asker`. One that it has not heard, or that has come further since, may
+    /// hold the very signature that shows its record to be old.
+    pub fn standing_before(
+        &self,
+        (asker, theirs): (ValidatorId, Progress),
+        claim: Claim,
+        outlook: Outlook,
+    ) -> Credence {
+        let has_heard = self.answer_of(asker).is_some() && !theirs.is_ahead_of(&outlook.ours);
+        match self.credence(claim, outlook) {
+            Credence::Own | Credence::Intact if !has_heard => Credence::Listening,
+            credence => credence,
+        }
+    }
+
+    fn count(&self, own: Credence, outlook: Outlook) -> Option<Answers> {
+        let Self::Asking { answers, .. } = self else { return None };
+        let count = |is_counted: &dyn Fn(Credence) -> bool| {
+            answers.count(is_counted) + usize::from(is_counted(own))
+        };
+        // First records may be a machine's image, taken just after `init`.
+        let may_begin = !outlook.has_begun
+            && self.has_heard_enough(outlook)
+            && count(&|it| it.is_backing(false)) >= outlook.seats.quorum();
+        let intact = count(&|it| it.is_intact() || (it == Credence::First && may_begin));
+        Some(Answers { all: answers.len() + 1, intact })
+    }
+
+    /// During the first round.
+    pub fn answers(&self, claim: Claim, outlook: Outlook) -> Option<Answers> {
+        self.count(self.credence(claim, outlook), outlook).filter(|_| self.is_in_first_round())
+    }
+
+    pub fn is_in_first_round(&self) -> bool {
+        matches!(self, Self::Asking { forgotten: None, .. })
+    }
+
+    /// Ends the round of asking if the answers allow, and then returns the last view in which this
+    /// node must not vote.
+    pub fn end_round(&mut self, claim: Claim, outlook: Outlook) -> Option<u64> {
+        let (Outlook { seats, ours, .. }, own) = (outlook, self.credence(claim, outlook));
+        let Answers { all, intact } = self.count(own, outlook)?;
+        let Self::Asking { answers, forgotten } = self else { return None };
+        if all < seats.quorum() || intact <= seats.faulty() {
+            return None;
+        }
+        let knows_its_votes = match claim {
+            Claim::Own | Claim::Trusted => true,
+            // An operator may have run `init` on a wiped machine.
+            Claim::First => !outlook.has_begun,
+            Claim::Inherited => own != Credence::Doubtful,
+            Claim::Lost | Claim::RolledBack | Claim::Released => false,
+            Claim::Strayed | Claim::BesideStrays => false,
+        };
+        if knows_its_votes || forgotten.is_some() {
+            let voted = forgotten.unwrap_or(ours.view);
+            *self = Self::Joined { view: ours.view };
+            return Some(voted);
+        }
+        // Rule S5. One who answered has been in every view that was notarized. This node may also have
+        // cast a notarize vote in the next term's first view, but a second one there cannot fork the log.
+        *answers = Standings::default();
+        *forgotten = Some(last_view_of_term(ours.view));
+        *forgotten
+    }
+
+    pub fn joined(&self) -> Option<u64> {
+        let Self::Joined { view } = self else { return None };
+        Some(*view)
+    }
+}

@@ -1,0 +1,136 @@
+//! When this node, as a [spare](crate::spares), casts no vote.
+//!
+//! Safety never needs a vote, and whatever vote it does cast is checked and stored as any other.
+//! For progress it is enough that any prod ends the rest. The other conditions save that prod.
+
+#[cfg(test)]
+mod tests;
+
+use super::{Action, Replica};
+use crate::{CertifiedBallot, Progress, is_spare, spares::SPARE_EVERY, spares_in, term_of};
+use lattice_link::timers::{ms, ticks};
+use lattice_protocol::{ValidatorId, VoteKind};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Spares that were needed go on voting until a multiple of this. So all try resting at one view,
+/// and the missing cost a prod only then.
+const SHIFT_VIEWS: u64 = 16;
+/// Spares count as needed if over one in so many validators is a spare that has signed. A few always
+/// vote for reasons of their own, such as a lost datagram.
+const FEW_SPARES: usize = 50;
+/// For the finalization that would spare a notarization its check. Votes seldom take longer.
+const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
+/// Without the spares a quorum needs its farthest site, so they rest only where most peers are near.
+const NEAR_ROUND_TRIP: Duration = ms(60);
+/// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
+const NEAR_FOR_VIEWS: u64 = 512;
+
+#[derive(Default)]
+pub struct Rest {
+    /// It has been asked to vote up to this view.
+    called_until: u64,
+    /// Its peers count as near up to this one.
+    near_until: u64,
+    /// A notarization that has not been checked, with its sender and time of arrival.
+    unchecked: Option<(ValidatorId, CertifiedBallot, Instant)>,
+}
+
+impl Replica {
+    pub(super) fn is_spare_in(&self, view: u64) -> bool {
+        is_spare(self.committee.seats(), self.me, view)
+    }
+
+    /// `view` is the current one, or the one just notarized.
+    pub(super) fn rests_in(&self, view: u64) -> bool {
+        let Progress { notarized, finalized, .. } = self.progress();
+        let goes_well = notarized + 1 >= view && finalized + SPARE_EVERY >= view;
+        self.is_spare_in(view)
+            && view > self.rest.called_until.max(self.record.voted)
+            && view <= self.rest.near_until
+            && goes_well
+            && self.joined().is_some()
+            && !self.is_holding()
+            && !self.timeouts.delays.are_slow()
+            && self.notarization().is_some_and(|newest| !self.shows_need_of_spares(newest, view))
+    }
+
+    pub(super) fn note_distances(&mut self) {
+        let round_trip = self.timeouts.delays.round_trip;
+        if !round_trip.is_zero() && round_trip < NEAR_ROUND_TRIP {
+            self.rest.near_until = self.progress().view + NEAR_FOR_VIEWS;
+        }
+    }
+
+    fn shows_need_of_spares(
+        &self,
+        CertifiedBallot { ballot, certificate }: &CertifiedBallot,
+        view: u64,
+    ) -> bool {
+        let seats = self.committee.seats();
+        let signed = spares_in(seats, ballot.view).filter(|&it| certificate.signers.contains(it));
+        view <= ballot.view.next_multiple_of(SHIFT_VIEWS)
+            && signed.count() > seats.count() / FEW_SPARES
+    }
+
+    /// A collector lacks such a vote. The prod's own view is only its sender's word.
+    pub(super) fn end_rest(&mut self, kind: VoteKind, view: u64, now: Instant) {
+        let view = view.min(self.progress().view + 1);
+        let until = match kind {
+            VoteKind::Finalize => view,
+            VoteKind::Notarize | VoteKind::Nullify => view.next_multiple_of(SHIFT_VIEWS),
+        };
+        if until > self.rest.called_until {
+            self.rest.called_until = until;
+            self.actions.extend(self.is_spare_in(view).then_some(Action::Called));
+            self.check_notarization(now);
+        }
+    }
+
+    /// The last view that a finalize vote in `view` claims on disk, so that the next notarize vote
+    /// needs no sync of the record. A node that restarts sits these out, so they lie in one term.
+    pub(super) fn view_to_claim_after(&self, view: u64) -> u64 {
+        let skips_one = self.is_spare_in(view + 1) && term_of(view + 1) == term_of(view + 2);
+        view + 1 + u64::from(skips_one)
+    }
+
+    /// A finalization shows all that its view's notarization does. So a node that needs no lock waits
+    /// for that, and learns what is final at no further cost. Returns a certificate that cannot wait.
+    pub(super) fn put_off_notarization(
+        &mut self,
+        from: ValidatorId,
+        certified: CertifiedBallot,
+        now: Instant,
+    ) -> Option<CertifiedBallot> {
+        let view = self.progress().view;
+        let proposal = self.leaders_proposal(view).map(|held| &held.proposal);
+        let may_wait = proposal
+            .is_some_and(|it| (it.leader(), it.ballot()) == (from, &certified.ballot))
+            && self.rest.unchecked.as_ref().is_none_or(|(_, it, _)| it.ballot.view < view)
+            && self.leader(view + 1) != Some(self.me)
+            && self.rests_in(view);
+        if !may_wait {
+            return Some(certified);
+        }
+        self.rest.unchecked = Some((from, certified, now));
+        None
+    }
+
+    pub(super) fn check_notarization_if_due(&mut self, now: Instant) {
+        if self
+            .rest
+            .unchecked
+            .as_ref()
+            .is_some_and(|&(.., at)| now >= at + FINALIZATION_AWAITED_FOR)
+        {
+            self.check_notarization(now);
+        }
+    }
+
+    /// It costs nothing once a finalization has made it no news.
+    fn check_notarization(&mut self, now: Instant) {
+        if let Some((from, certified, _)) = self.rest.unchecked.take() {
+            self.on_certified(from, certified, now);
+        }
+    }
+}

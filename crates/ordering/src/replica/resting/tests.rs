@@ -1,0 +1,173 @@
+//! Among 60, seats 0 to 14 are spares in every fourth view, and the node has seat 0.
+
+use super::*;
+use crate::{
+    Action, Ballot, Delays, Message, Ticket,
+    fixtures::{secret, vote},
+    replica::tests::network::{Network, finalize},
+};
+use lattice_protocol::Certificate;
+use std::ops::Range;
+
+struct Log {
+    network: Network,
+    parent: Option<CertifiedBallot>,
+    leader: ValidatorId,
+}
+
+impl Log {
+    /// Every view before this one is final, without its spares.
+    fn at(view: u64) -> Self {
+        Self::with_round_trip(ms(1), view)
+    }
+
+    fn with_round_trip(round_trip: Duration, view: u64) -> Self {
+        let mut network = Network::joined_among(60, <_>::default());
+        network.replica.set_delays(Delays { round_trip, ..<_>::default() });
+        let mut log = Self { network, parent: None, leader: 0 };
+        (1..view).for_each(|_| _ = log.pass_view());
+        log
+    }
+
+    /// Returns how many votes the node casts.
+    fn pass_view(&mut self) -> usize {
+        let ballot = self.propose();
+        let notarized = self.network.votes().len();
+        self.certify_without_spares(ballot);
+        let finalized = self.network.votes().len();
+        self.certify_without_spares(finalize(ballot));
+        notarized + finalized
+    }
+
+    fn propose(&mut self) -> Ballot {
+        let view = self.parent.as_ref().map_or(1, |parent| parent.ballot.opens());
+        let committee = &self.network.committee;
+        let draw = |it| Ticket::draw(committee, committee.id(), it, &secret(it), term_of(view));
+        let ticket = (1..60).find_map(draw).unwrap();
+        let proposal = self.network.proposal(ticket, view, self.parent.as_ref(), 1);
+        let ballot = *proposal.ballot();
+        self.leader = ticket.holder;
+        self.network.receive(self.leader, Message::Proposal { proposal, relay_to: Vec::new() });
+        ballot
+    }
+
+    fn quorum(
+        &self,
+        ballot: Ballot,
+        signers: impl Iterator<Item = ValidatorId>,
+    ) -> CertifiedBallot {
+        let sign = |signer| (signer, vote(&self.network.committee, signer, ballot).signature);
+        let certificate = Certificate::aggregate(&Vec::from_iter(signers.map(sign))).unwrap();
+        CertifiedBallot { ballot, certificate }
+    }
+
+    fn certify_by(&mut self, ballot: Ballot, signers: Range<ValidatorId>) -> Vec<Action> {
+        self.show(self.quorum(ballot, signers))
+    }
+
+    fn certify_without_spares(&mut self, ballot: Ballot) -> Vec<Action> {
+        let seats = self.network.committee.seats();
+        self.show(self.quorum(ballot, (1..60).filter(|&it| !is_spare(seats, it, ballot.view))))
+    }
+
+    fn show(&mut self, certified: CertifiedBallot) -> Vec<Action> {
+        self.parent = Some(certified.clone());
+        self.network.receive(self.leader, Message::Certified(certified))
+    }
+
+    fn prod(&mut self, kind: VoteKind, view: u64) -> Vec<Action> {
+        self.network.receive(self.leader, Message::Prod { kind, view })
+    }
+}
+
+#[test]
+fn a_node_votes_in_three_views_of_four() {
+    let mut log = Log::at(2);
+    assert_eq!([(); 7].map(|()| log.pass_view()), [2, 2, 0, 2, 2, 2, 0]);
+}
+
+#[test]
+fn a_spare_votes_among_distant_peers_but_not_among_near_ones_that_have_become_busy() {
+    assert_eq!(Log::with_round_trip(ms(90), 4).pass_view(), 2);
+    let mut log = Log::at(3);
+    log.network.replica.set_delays(Delays { round_trip: ms(200), ..<_>::default() });
+    assert_eq!([(); 2].map(|()| log.pass_view()), [2, 0]);
+}
+
+#[test]
+fn a_spare_checks_only_the_finalization_even_while_it_may_defer_others() {
+    let mut log = Log::at(4);
+    log.network.replica.allow_deferring(true, log.network.now);
+    let ballot = log.propose();
+    assert!(log.certify_without_spares(ballot).is_empty());
+    log.certify_without_spares(finalize(ballot));
+    assert_eq!(log.network.replica.progress(), Progress { view: 5, notarized: 4, finalized: 4 });
+}
+
+#[test]
+fn a_prodded_spare_votes_until_the_shift_ends_whatever_view_the_prod_names() {
+    for named in [4, u64::MAX] {
+        let mut log = Log::at(4);
+        log.prod(VoteKind::Notarize, named);
+        let rests = Vec::from_iter((4..=20).filter(|_| log.pass_view() < 2));
+        assert_eq!(rests, [20]);
+    }
+}
+
+#[test]
+fn a_spare_needs_no_prod_once_another_view_has_needed_its_spares() {
+    let mut log = Log::at(3);
+    let ballot = log.propose();
+    log.certify_by(ballot, 20..60);
+    log.certify_without_spares(finalize(ballot));
+    assert_eq!(log.pass_view(), 2);
+}
+
+#[test]
+fn a_spare_that_is_prodded_to_finalize_first_checks_the_notarization() {
+    for (signers, is_true) in [(15..55, true), (15..54, false)] {
+        let mut log = Log::at(4);
+        let ballot = log.propose();
+        log.certify_by(ballot, signers);
+        assert_eq!(log.network.votes(), []);
+        let actions = log.prod(VoteKind::Finalize, 4);
+        let is_blamed = actions.iter().any(|it| matches!(it, Action::Misbehaved { .. }));
+        assert_eq!(log.network.votes(), [if is_true { finalize(ballot) } else { ballot }]);
+        assert_eq!(
+            (is_blamed, log.network.saved.locked_view()),
+            (!is_true, 3 + u64::from(is_true))
+        );
+    }
+}
+
+#[test]
+fn a_forged_notarization_does_not_hide_the_true_one() {
+    let mut log = Log::at(4);
+    let ballot = log.propose();
+    log.certify_by(ballot, 15..54);
+    assert_eq!(log.network.replica.progress().notarized, 3);
+    log.certify_without_spares(ballot);
+    assert_eq!(log.network.replica.progress().notarized, 4);
+}
+
+#[test]
+fn a_spare_goes_on_without_a_finalization_and_then_votes_in_its_next_turn() {
+    let mut log = Log::at(4);
+    for view in 4..8 {
+        let ballot = log.propose();
+        log.certify_without_spares(ballot);
+        log.network.now += FINALIZATION_AWAITED_FOR;
+        log.network.step();
+        assert_eq!(log.network.replica.progress().notarized, view);
+        log.network.votes();
+    }
+    assert_eq!(log.pass_view(), 2);
+}
+
+#[test]
+fn a_record_claims_the_view_after_a_rest_unless_that_begins_a_term() {
+    let mut replica = Log::at(1).network.replica;
+    assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [3, 4]);
+    replica.me = 59;
+    assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [4, 4]);
+}

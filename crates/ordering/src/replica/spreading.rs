@@ -1,0 +1,165 @@
+//! Sending our own proposal on its way, and again to those who lack it.
+
+use super::{Replica, collecting::MOST_COPIES};
+use crate::{
+    Cut, Message, ORDINARY_LINE, Parcel, Piece, Proposal, Route, Shape,
+    shape::{LONGEST_ON_THE_LINES, LOSSY_FROM},
+};
+use bytes::Bytes;
+use lattice_protocol::{Signers, ValidatorId, VoteKind};
+use rand::seq::{IteratorRandom, SliceRandom};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Such a proposal is a datagram or two. It is cheap to send again directly, and often lost whole,
+/// which the link cannot repair.
+const SMALL_BODY_BYTES: usize = 1024;
+/// A dead relay or a lost datagram costs two round trips, and the leader's sync. Where those are
+/// slow, or a term has just failed, a proposal up to this size takes two ways from the start.
+const COPIED_BODY_BYTES: usize = 64 << 10;
+/// Voters alone pass on a repair if that asks no more than so many copies of each.
+const COPIES_FROM_A_VOTER: usize = 4;
+
+/// Our newest proposal.
+pub struct Spread {
+    pub view: u64,
+    shape: Shape,
+    /// Unless it goes whole.
+    pieces: Option<(Cut, Vec<Bytes>)>,
+    next_serial: u16,
+    wanted_by: Signers,
+    sent: Instant,
+}
+
+impl Replica {
+    /// How a proposal of so many bytes would leave this node.
+    pub(super) fn shape(&self, bytes: usize) -> Shape {
+        Shape::of(bytes, self.committee.seats().count(), self.line, self.loss)
+    }
+
+    pub(super) fn is_lossy(&self) -> bool {
+        self.loss >= LOSSY_FROM
+    }
+
+    /// The longest body that would reach all in time, over lines like this node's.
+    pub fn room_on_the_lines(&self) -> usize {
+        Shape::longest_in_time(self.committee.seats().count(), self.line)
+    }
+
+    /// Gives the current view the time that lines like this node's take for its proposal.
+    pub(super) fn allow_for_proposal(&mut self, view: u64, bytes: usize) {
+        if view == self.progress().view {
+            let time = self.shape(bytes).time_on(self.line).min(LONGEST_ON_THE_LINES);
+            self.timeouts.allow_for_proposal(time);
+        }
+    }
+
+    /// Returns how much later than a short one it will have reached all.
+    pub(super) fn begin_spreading(&mut self, view: u64, now: Instant) -> Duration {
+        let proposal = &self.proposals[&view].proposal;
+        let (bytes, wanted_by) = (proposal.batch.body.len(), Signers::default());
+        let shape = self.shape(bytes);
+        let pieces = (!shape.is_whole()).then(|| Cut::make(proposal, shape.needed));
+        self.spread = Some(Spread { view, shape, pieces, next_serial: 0, wanted_by, sent: now });
+        if !shape.is_whole() {
+            self.spread_pieces(view, shape.sent, shape.width, self.others().collect());
+            return shape.time_on(self.line) + self.timeouts.delays.round_trip / 2;
+        }
+        // On a thin line a second copy would only delay the first.
+        let is_worth_a_copy = (self.timeouts.delays.are_slow() || self.may_have_missed_a_lock())
+            && bytes <= COPIED_BODY_BYTES
+            && self.line >= ORDINARY_LINE;
+        for _ in 0..=usize::from(is_worth_a_copy) {
+            self.spread_whole(view, self.others().collect());
+        }
+        Duration::ZERO
+    }
+
+    pub(super) fn on_want_proposal(&mut self, from: ValidatorId, view: u64) {
+        if let Some(spread) = self.spread.as_mut().filter(|spread| spread.view == view) {
+            spread.wanted_by.insert(from);
+        }
+    }
+
+    pub(super) fn resend_proposal(&mut self, now: Instant) {
+        let (view, pause) = (self.progress().view, self.timeouts.lag() / 2);
+        let Some(proposal) = self.own_proposal(view).cloned().map(Box::new) else { return };
+        let is_due = |spread: &&mut Spread| {
+            let busy = spread.pieces.as_ref().map(|_| spread.shape.time_on(self.line));
+            spread.wanted_by.count() > 0 && now >= spread.sent + pause.max(busy.unwrap_or_default())
+        };
+        let Some(spread) = self.spread.as_mut().filter(is_due) else { return };
+        spread.sent = now;
+        let (wanting, shape) = (std::mem::take(&mut spread.wanted_by), spread.shape);
+        if !shape.is_whole() {
+            self.spread_pieces(view, shape.needed, shape.width, wanting);
+        } else if proposal.batch.body.len() > SMALL_BODY_BYTES {
+            self.spread_whole(view, wanting.iter().collect());
+        } else {
+            let copy = Message::Proposal { proposal, relay_to: Vec::new() };
+            (0..MOST_COPIES).for_each(|_| self.send(wanting.iter().collect(), copy.clone()));
+        }
+    }
+
+    /// Those who have voted for a proposal are the best to pass it on: liars can crowd out the honest
+    /// among those who ask for it, but not among its voters without helping to notarize it.
+    fn voters(&self, proposal: &Proposal) -> Vec<ValidatorId> {
+        let votes = self.collections.get(&(proposal.ballot().view, VoteKind::Notarize));
+        let voters = votes.into_iter().flat_map(|votes| votes.tally.voters_for(proposal.ballot()));
+        voters.filter(|&voter| voter != self.me).collect()
+    }
+
+    /// Such a peer was up a moment ago, and so is the next best.
+    fn has_opened_view(&self, peer: ValidatorId) -> bool {
+        self.certificates.opening().is_some_and(|it| it.certificate.signers.contains(peer))
+    }
+
+    /// Sends the proposal to at most about √n relays, each of whom passes it to a share of `peers`.
+    fn spread_whole(&mut self, view: u64, mut peers: Vec<ValidatorId>) {
+        let (proposal, width) = (self.proposals[&view].proposal.clone(), self.relay_width());
+        let voters = if peers.len() > width { self.voters(&proposal) } else { Vec::new() };
+        let mut relays = voters.into_iter().sample(&mut self.rng, width);
+        peers.retain(|peer| !relays.contains(peer));
+        peers.shuffle(&mut self.rng);
+        peers.sort_by_key(|&peer| !self.has_opened_view(peer));
+        relays.extend(peers.drain(..peers.len().min(width - relays.len())));
+        for (index, relay) in relays.into_iter().enumerate() {
+            let relay_to = peers.iter().copied().skip(index).step_by(width).collect();
+            let proposal = Box::new(proposal.clone());
+            self.send(vec![relay], Message::Proposal { proposal, relay_to });
+        }
+    }
+
+    /// Sends the next `count` pieces to those of `peers` that have not voted, each by another route.
+    fn spread_pieces(&mut self, view: u64, count: usize, width: usize, peers: Signers) {
+        let proposal = &self.proposals[&view].proposal;
+        let (ticket, voters) = (proposal.ticket, self.voters(proposal));
+        let has_voted = Signers::from_iter(voters.iter().copied());
+        let audience: Signers = peers.iter().filter(|&peer| !has_voted.contains(peer)).collect();
+        let helpers = self.helpers(voters, &audience);
+        for route in Route::plan(count, &helpers, audience, width) {
+            let Some(Spread { pieces: Some((cut, pieces)), next_serial, .. }) = &mut self.spread
+            else {
+                return;
+            };
+            let serial = std::mem::replace(next_serial, next_serial.wrapping_add(1));
+            let (carrier, bytes) = (route.carrier, &pieces[usize::from(serial) % pieces.len()]);
+            let parcel = Parcel { cut: *cut, serial, route, bytes: bytes.clone() };
+            let parcel = self.secret.sign(self.committee.history(), parcel);
+            self.send(vec![carrier], Message::Piece(Box::new(Piece { ticket, parcel })));
+        }
+    }
+
+    /// Those who are to bring pieces to `audience`, the best first.
+    fn helpers(&mut self, voters: Vec<ValidatorId>, audience: &Signers) -> Vec<ValidatorId> {
+        let (lively, others) = audience.iter().partition(|&peer| self.has_opened_view(peer));
+        let mut helpers = Vec::new();
+        for mut next_best in [voters, lively, others] {
+            if helpers.len() * COPIES_FROM_A_VOTER < audience.count() {
+                next_best.shuffle(&mut self.rng);
+                helpers.append(&mut next_best);
+            }
+        }
+        helpers
+    }
+}

@@ -1,0 +1,200 @@
+//! Comparing certificates with peers: with a quorum at start-up, and with one at a time whenever
+//! the view stands still, which spreads a certificate that its collector gave to only a few.
+
+use super::{Claim, Credence, Replica, rejoin::Outlook};
+use crate::{
+    CertifiedBallot, Message, Progress,
+    timers::{ASK_RETRY, STILL_AFTER},
+};
+use lattice_protocol::{Digest, ValidatorId};
+use rand::{Rng, seq::IteratorRandom};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Peers asked at once during start-up. Their answers must fit the socket's buffer.
+const ASKED_AT_ONCE: usize = 200;
+/// So many of the rest are asked too, in case one has come further, or has restarted and knows better.
+const ASKED_AGAIN_AT_ONCE: usize = 8;
+/// In about so many a holder must learn when the others' holds end, or rule H2 would never apply.
+const ROUNDS_IN_A_HOLD: usize = 32;
+/// One of each kind, and the first beyond the asker's.
+const MOST_CERTIFICATES: usize = 4;
+
+pub struct Asking {
+    /// Marks answers to this run's questions. It grows by the millisecond, and so dates them too.
+    pub nonce: u64,
+    first: (u64, Instant),
+    next: Instant,
+    rounds: u32,
+    last_asked: Option<ValidatorId>,
+}
+
+impl Asking {
+    pub fn new(rng: &mut impl Rng, now: Instant) -> Self {
+        let nonce = rng.next_u64();
+        Self { nonce, first: (nonce, now), next: now, rounds: 0, last_asked: None }
+    }
+
+    fn date_questions(&mut self, now: Instant) {
+        let (first, began) = self.first;
+        self.nonce = first.wrapping_add((now - began).as_millis() as u64);
+    }
+
+    /// `None` unless the question is of this run.
+    fn asked_at(&self, nonce: u64) -> Option<Instant> {
+        let (first, began) = self.first;
+        let [after, latest] = [nonce, self.nonce].map(|nonce| nonce.wrapping_sub(first));
+        (after <= latest).then(|| began + Duration::from_millis(after))
+    }
+}
+
+impl Replica {
+    pub(super) fn ask(&mut self, to: Vec<ValidatorId>) {
+        self.send(to, Message::Ask { nonce: self.asking.nonce, progress: self.progress() });
+    }
+
+    fn is_still(&self, now: Instant) -> bool {
+        now - self.timeouts.view_began() >= STILL_AFTER
+    }
+
+    pub(super) fn ask_if_due(&mut self, now: Instant) {
+        if now < self.asking.next {
+            return;
+        }
+        if self.rejoin.is_asking(self.progress()) || self.is_holding() {
+            let peers = self.peers_to_ask();
+            self.asking.date_questions(now);
+            // Rule H3: held batches may have outrun all that a witness has to show.
+            let progress = self.held_votes.progress_before().unwrap_or(self.progress());
+            self.send(peers, Message::Ask { nonce: self.asking.nonce, progress });
+            self.asking.rounds += 1;
+            self.asking.next = now + ASK_RETRY.after(self.asking.rounds);
+        } else if self.is_still(now) {
+            let peer = self.others().sample(&mut self.rng, 1);
+            self.ask(peer);
+            self.asking.next = now + ASK_RETRY.first;
+        }
+    }
+
+    /// The silent, and those whose standing holds this node up. They are taken in turn: every one of
+    /// a bare quorum is needed, and at random the last would be long in coming.
+    fn peers_to_ask(&mut self) -> Vec<ValidatorId> {
+        let is_awaited = self.rejoin.awaited(self.outlook());
+        let is_open = |&peer: &ValidatorId| match self.is_holding() {
+            true => !self.hold.has_heard(peer),
+            false => self.rejoin.answer_of(peer).is_none_or(&is_awaited),
+        };
+        let may_change = |&peer: &_| !self.rejoin.answer_of(peer).is_some_and(Credence::has_joined);
+        let (mut peers, answered): (Vec<_>, Vec<_>) =
+            self.others().filter(may_change).partition(is_open);
+        // Each node begins after itself, so that not all ask the same ones at once.
+        let last = self.asking.last_asked.unwrap_or(self.me);
+        peers.sort_by_key(|&peer| peer <= last);
+        peers.truncate(ASKED_AT_ONCE);
+        self.asking.last_asked = peers.last().copied();
+        let share = self.committee.seats().count() / ROUNDS_IN_A_HOLD;
+        if self.is_holding() && share > 0 {
+            let unknown = answered.iter().copied().filter(|&peer| !self.hold.knows_end_of(peer));
+            peers.extend(unknown.sample(&mut self.rng, share));
+        }
+        peers.extend(answered.into_iter().sample(&mut self.rng, ASKED_AGAIN_AT_ONCE));
+        peers
+    }
+
+    pub(super) fn outlook(&self) -> Outlook<'_> {
+        let (has_listened, has_begun) = (self.listening.is_over, self.has_log_begun());
+        Outlook { seats: self.committee.seats(), ours: self.progress(), has_listened, has_begun }
+    }
+
+    pub(super) fn on_listened(&mut self, now: Instant) {
+        // Peers that started with this node have just stopped too.
+        (self.asking.rounds, self.asking.next) = (0, now);
+        self.end_round_if_due(now);
+    }
+
+    pub(super) fn on_ask(&mut self, from: ValidatorId, nonce: u64, theirs: Progress, now: Instant) {
+        let certificates = self.certificates.answer_to(theirs).into_iter().cloned().collect();
+        let (progress, mark) = (self.progress(), self.marks.of(from));
+        let credence = match self.hold_left(now) {
+            None => self.rejoin.standing_before((from, theirs), self.claim, self.outlook()),
+            Some(_) if !self.hold.has_heard(from) => Credence::Listening,
+            Some(left) => Credence::Holding { left_ms: left.as_millis() as u16 },
+        };
+        self.send(vec![from], Message::Answer { nonce, progress, certificates, credence, mark });
+    }
+
+    pub(super) fn on_answer(
+        &mut self,
+        (from, credence, theirs): (ValidatorId, Credence, Progress),
+        nonce: u64,
+        certificates: Vec<CertifiedBallot>,
+        now: Instant,
+    ) {
+        if certificates.len() > MOST_CERTIFICATES {
+            return self.blame(from, "sent a bad answer");
+        }
+        certificates.into_iter().for_each(|certified| _ = self.on_certified(from, certified, now));
+        self.note_whether_strayed(from, credence == Credence::Strayed);
+        let Some(asked_at) = self.asking.asked_at(nonce) else { return };
+        self.note_poll_answer(from, theirs);
+        if self.takes_part() && self.is_still(now) {
+            let lacking: Vec<_> = self.certificates.beyond(theirs).into_iter().cloned().collect();
+            lacking
+                .into_iter()
+                .for_each(|certified| self.send(vec![from], Message::Certified(certified)));
+        }
+        if !theirs.is_ahead_of(&self.progress()) && from != self.me {
+            let lacked_a_quorum = self.rejoin.lacks_a_quorum(self.committee.seats());
+            self.rejoin.note(from, credence, theirs, self.claim);
+            self.hold.note_answer(from, credence, now);
+            if lacked_a_quorum {
+                self.listening.begin_no_sooner_than(asked_at);
+            }
+            if self.rejoin.is_in_first_round() {
+                let is_up = self.rejoin.has_quorum_of_own_records(self.claim, self.outlook());
+                self.listening.note_own_quorum(is_up, now);
+            }
+            // After a back-off, the listening time would hold too few questions to the rest.
+            if lacked_a_quorum && !self.rejoin.lacks_a_quorum(self.committee.seats()) {
+                (self.asking.rounds, self.asking.next) = (0, now);
+            }
+            self.end_round_if_due(now);
+        }
+    }
+
+    fn end_round_if_due(&mut self, now: Instant) {
+        let (committee, was_in_doubt) = (self.committee.clone(), !self.rejoin.is_in_first_round());
+        let Outlook { ours, has_listened, has_begun, .. } = self.outlook();
+        let outlook = Outlook { seats: committee.seats(), ours, has_listened, has_begun };
+        let Some(voted) = self.rejoin.end_round(self.claim, outlook) else { return };
+        (self.asking.rounds, self.asking.next) = (0, now);
+        self.timeouts.begin_term(now);
+        // If the log needs this node's vote to go on, waiting for the leader would only cost a timeout.
+        if ours.notarized > 0 && voted >= ours.view {
+            self.give_up(now);
+        }
+        if self.joined().is_none() {
+            return;
+        }
+        self.hold_if_cold(now);
+        // An intact node does so too, in case its disk was rolled back and no one could tell.
+        self.record.raise(voted, self.certificates.notarization());
+        self.joined_at = self.newest_batch().filter(|_| was_in_doubt);
+        if self.joined_at.is_none() && self.claim != Claim::Own {
+            self.save_claim(Claim::Own);
+        }
+    }
+
+    /// No batch follows the last of an era, so one that is new shows that the era had not ended.
+    /// In a hold a witness may yet show that those who answered knew too little.
+    pub(super) fn confirm_joining(&mut self) {
+        if !self.is_holding() && self.joined_at.is_some() && self.joined_at != self.newest_batch() {
+            self.joined_at = None;
+            self.save_claim(Claim::Own);
+        }
+    }
+
+    fn newest_batch(&self) -> Option<Digest> {
+        self.notarization().map(|certified| certified.ballot.header)
+    }
+}

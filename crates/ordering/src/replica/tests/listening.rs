@@ -1,0 +1,172 @@
+//! How long a node of a quorum that has restarted waits for the rest.
+
+use super::network::Network;
+use crate::{
+    Ballot, Claim,
+    Credence::{self, Doubtful, Intact, Listening},
+    Message, SigningRecord,
+    fixtures::{certify, committee},
+};
+use lattice_protocol::ValidatorId;
+
+fn answer(network: &mut Network, peer: ValidatorId, credence: Credence) {
+    let (nonce, progress) = (network.replica.asking.nonce, network.replica.progress());
+    let certificates = Vec::new();
+    network.receive(peer, Message::Answer { nonce, progress, certificates, credence, mark: None });
+}
+
+/// Validator 3 is silent, and the node needs only itself to go on.
+fn restarted() -> Network {
+    let mut network = Network::starting(<_>::default());
+    answer(&mut network, 1, Intact);
+    answer(&mut network, 2, Credence::Own);
+    network
+}
+
+/// `each_step` is told the second, and this gives the one in which the node joins.
+fn joins_in(mut network: Network, mut each_step: impl FnMut(&mut Network, u32)) -> u32 {
+    let has_joined = |step: &u32| {
+        each_step(&mut network, step / 20);
+        network.step();
+        network.replica.joined().is_some()
+    };
+    (0..2000).find(has_joined).expect("it never joined") / 20
+}
+
+#[test]
+fn a_silent_peer_is_given_three_seconds() {
+    assert_eq!(joins_in(restarted(), |_, _| {}), 3);
+}
+
+#[test]
+fn proof_of_a_later_era_puts_it_off_for_as_long_as_more_comes() {
+    let proofs = |network: &mut Network, second| {
+        if second < 60 {
+            network.replica.listen_anew();
+        }
+    };
+    assert_eq!(joins_in(restarted(), proofs), 62);
+}
+
+/// Its machine started long before its network. The question that is answered left in second 29.
+#[test]
+fn the_time_counts_from_the_question_that_a_quorum_answers() {
+    let heard_late = |network: &mut Network, second| {
+        if second >= 30 {
+            answer(network, 1, Intact);
+            answer(network, 2, Credence::Own);
+        }
+    };
+    assert_eq!(joins_in(Network::starting(<_>::default()), heard_late), 32);
+}
+
+#[test]
+fn the_silent_are_asked_as_that_time_begins() {
+    for steps in 600..624 {
+        let mut network = Network::starting(<_>::default());
+        (0..steps).for_each(|_| _ = network.step());
+        [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, Doubtful));
+        assert!(network.step().iter().any(|sent| matches!(sent, (3, Message::Ask { .. }))));
+    }
+}
+
+/// A leader has proposed two batches in the last view of a hold. A vote for the other one would be
+/// missing from the node's held votes, and it would call itself strayed.
+#[test]
+fn a_node_does_not_finalize_the_rival_of_its_last_held_vote() {
+    let finalizes_the_rival = |was_held| {
+        let mut network = Network::joined(<_>::default());
+        network.certify(Ballot::nullify(1));
+        let own = network.propose(network.replica.progress().view, None, 1);
+        if was_held {
+            network.replica.begin_held_votes();
+            network.replica.note_hold(crate::HoldNote::Voted(own));
+            network.replica.take_actions();
+        }
+        assert_eq!(network.votes(), [own]);
+        network.certify(Ballot { header: <_>::default(), ..own });
+        !network.votes().is_empty()
+    };
+    assert_eq!([false, true].map(finalizes_the_rival), [true, false]);
+}
+
+fn after_a_power_cut(validators: u16) -> Network {
+    let lock = certify(&committee(validators), validators, Ballot::notarize(&<_>::default(), 0));
+    let lock = crate::CertifiedBallot { ballot: Ballot { view: 1, ..lock.ballot }, ..lock };
+    Network::starting_among(validators, SigningRecord { voted: 2, lock: Some(lock) }, Claim::Own)
+}
+
+/// Two peers give each of these answers for ten seconds, and are then intact.
+fn seconds_held_after(credences: &[Credence]) -> u64 {
+    let mut network = after_a_power_cut(4);
+    for &credence in credences {
+        [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, credence));
+        (0..200).for_each(|_| _ = network.step());
+    }
+    [1, 2].into_iter().for_each(|peer| answer(&mut network, peer, Intact));
+    network.replica.hold_left(network.now).expect("the start is cold").as_secs()
+}
+
+#[test]
+fn a_slow_joining_counts_toward_the_hold_only_while_a_quorum_with_their_own_records_is_up() {
+    assert_eq!(seconds_held_after(&[Listening]), 23);
+    assert_eq!(seconds_held_after(&[Doubtful]), 30);
+    assert_eq!(seconds_held_after(&[Listening, Doubtful, Listening]), 23);
+}
+
+#[test]
+fn while_it_listens_it_asks_only_a_few_again_of_those_that_have_answered() {
+    let mut network = after_a_power_cut(100);
+    (1..90).for_each(|peer| answer(&mut network, peer, Listening));
+    let mut asked_in = |steps| {
+        let sent = Vec::from_iter((0..steps).flat_map(|_| network.step()));
+        sent.iter().filter(|sent| matches!(sent, (..90, Message::Ask { .. }))).count()
+    };
+    assert!(asked_in(60) <= 10 * 8);
+    assert!(asked_in(8) >= 89);
+}
+
+#[test]
+fn a_run_that_takes_over_has_no_hold_if_the_record_is_its_own() {
+    for (claim, holds) in [(Claim::Own, false), (Claim::Trusted, false), (Claim::Inherited, true)] {
+        let mut network = Network::starting_among(4, after_a_power_cut(4).saved, claim);
+        network.replica.spare_hold();
+        for credence in [Credence::Listening, Intact] {
+            (1..4).for_each(|peer| answer(&mut network, peer, credence));
+        }
+        assert!(network.replica.joined().is_some());
+        assert_eq!(network.replica.is_holding(), holds);
+    }
+}
+
+/// The node has joined 5 s after the others, which now answer only what it asks.
+#[test]
+fn among_many_it_ends_its_hold_with_the_others_and_leaves_its_marks_a_few_at_a_time() {
+    let (mut network, mut marked) = (after_a_power_cut(900), Vec::new());
+    (1..900).for_each(|peer| answer(&mut network, peer, Intact));
+    for left_ms in (0..25_000).step_by(50).rev() {
+        assert!(network.replica.is_holding());
+        for (peer, message) in network.step() {
+            if matches!(message, Message::Ask { .. }) {
+                answer(&mut network, peer, Credence::Holding { left_ms });
+            }
+        }
+    }
+    assert!(!network.replica.is_holding());
+    network.replica.saved_voted += 9;
+    for step in 0..400 {
+        if step == 200 {
+            assert!(
+                (900..940).contains(&marked.len()),
+                "without loss, second copies take their time"
+            );
+            network.replica.set_line(None, 0.1);
+        }
+        let marks = network.step().into_iter().filter(|(_, it)| matches!(it, Message::Mark(_)));
+        let before = marked.len();
+        marked.extend(marks.map(|(peer, _)| peer));
+        assert!(marked.len() - before < 10);
+    }
+    marked.sort();
+    assert_eq!(marked, Vec::from_iter((1..900).flat_map(|peer| [peer; 2])));
+}

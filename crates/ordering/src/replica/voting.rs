@@ -1,0 +1,118 @@
+//! This node's notarize and finalize votes. The node asks for each once it has done its part.
+
+use super::{Action, Claim, HoldNote, Replica};
+use crate::{Ballot, Message, Proposal, SigningRecord};
+use lattice_protocol::{ValidatorId, VoteKind};
+use tokio::time::Instant;
+
+impl Replica {
+    /// Whether the node has joined, and cannot have voted in this view before.
+    pub fn may_vote(&self, view: u64) -> bool {
+        self.joined().is_some() && view > self.record.voted
+    }
+
+    /// The proposal that waits for [`Self::notarize`] or [`Self::refuse`].
+    pub fn undecided_proposal(&self) -> Option<&Proposal> {
+        let view = self.progress().view;
+        let held = self.leaders_proposal(view).filter(|held| !held.is_refused)?;
+        let may_notarize = self.record.may_notarize(&held.proposal);
+        (self.joined().is_some() && may_notarize).then_some(&held.proposal)
+    }
+
+    /// Whether there is such a proposal, and this node is no spare that rests.
+    pub fn awaits_own_vote(&self) -> bool {
+        self.undecided_proposal().is_some_and(|it| !self.rests_in(it.ballot().view))
+    }
+
+    /// The undecided proposal is valid.
+    pub fn notarize(&mut self) {
+        let Some(proposal) = self.undecided_proposal() else { return };
+        let (ballot, leader) = (*proposal.ballot(), proposal.leader());
+        if self.rests_in(ballot.view) {
+            return;
+        }
+        self.record.raise(ballot.view, None);
+        let mut record = (ballot.view > self.saved_voted).then(|| self.record_to_save(ballot.view));
+        if self.is_holding() {
+            self.note_hold(HoldNote::Voted(ballot));
+            // Others may make these batches final, and without its folder it would have no proof of
+            // them. It binds the node only after a restart, which takes the newest as its lock anyway.
+            record.iter_mut().for_each(|record| record.raise(0, self.notarization()));
+        }
+        self.cast(ballot, record, Some(leader));
+    }
+
+    /// The batch of [`Self::notarization`] is executed and held.
+    pub fn finalize(&mut self) {
+        let Some(notarization) = self.notarization().cloned() else { return };
+        let (view, progress) = (notarization.ballot.view, self.progress());
+        // After a term has ended, a new lock could only make us refuse the next leader's proposal.
+        let is_fresh = view + 1 == progress.view
+            && view > progress.finalized
+            && self.certificates.nullification().is_none();
+        // If its last held vote was for a rival, it would later take this one for a vote that it has lost.
+        let is_free = self.joined().is_some()
+            && !self.is_holding()
+            && !self.was_not_signed_in_hold(view, Some(notarization.ballot.header));
+        if !(is_fresh && is_free && self.record.may_finalize(view)) || self.rests_in(view) {
+            return;
+        }
+        self.note_distances();
+        self.record.raise(view, Some(&notarization));
+        let record = self.record_to_save(self.view_to_claim_after(view));
+        let proposer = self.proposals.get(&view).map(|held| held.proposal.leader());
+        let ballot = Ballot { kind: VoteKind::Finalize, ..notarization.ballot };
+        self.cast(ballot, Some(record), proposer.or(self.leader(view)));
+    }
+
+    pub(super) fn save_claim(&mut self, claim: Claim) {
+        self.claim = claim;
+        let record = self.record_to_save(self.record.voted);
+        self.actions.push(Action::MakeDurable(0, Some((record, claim))));
+    }
+
+    fn record_to_save(&mut self, voted: u64) -> SigningRecord {
+        self.saved_voted = self.saved_voted.max(voted);
+        SigningRecord { voted: self.saved_voted, lock: self.record.lock.clone() }
+    }
+
+    fn cast(&mut self, ballot: Ballot, record: Option<SigningRecord>, to: Option<ValidatorId>) {
+        let vote = ballot.sign(self.committee.history_at(ballot.view), &self.secret);
+        self.actions.push(Action::MakeDurable(ballot.view, record.map(|it| (it, self.claim))));
+        self.own_votes.insert((ballot.view, ballot.kind), vote);
+        self.send(to.into_iter().collect(), Message::Vote(vote));
+    }
+
+    /// Sends our vote again, or asks for what we need in order to cast it.
+    pub(super) fn on_prod(&mut self, from: ValidatorId, kind: VoteKind, view: u64, now: Instant) {
+        if kind == VoteKind::Notarize {
+            self.heard_from(from, view, now);
+        }
+        // Anyone else could complete the notarization, and keep it to itself.
+        let is_proposer =
+            self.proposals.get(&view).is_some_and(|held| held.proposal.leader() == from);
+        let may_collect = kind != VoteKind::Notarize || is_proposer;
+        if let Some(&vote) = self.own_votes.get(&(view, kind)).filter(|_| may_collect) {
+            return self.send(vec![from], Message::Vote(vote));
+        }
+        self.end_rest(kind, view, now);
+        let progress = self.progress();
+        let is_behind = match kind {
+            VoteKind::Notarize => progress.view < view,
+            VoteKind::Finalize => progress.notarized < view,
+            VoteKind::Nullify => Ballot::nullify(progress.view).view < view,
+        };
+        // A node that has just started sits this view out, so it has no reason to wait for the leader.
+        let has_voted = self.own_votes.contains_key(&(progress.view, VoteKind::Notarize));
+        let sits_out = self.takes_part() && !self.may_vote(progress.view) && !has_voted;
+        if sits_out && (view, kind) == (Ballot::nullify(progress.view).view, VoteKind::Nullify) {
+            self.give_up(now);
+        }
+        if kind == VoteKind::Notarize && view >= progress.view && !is_proposer {
+            self.send(vec![from], Message::WantProposal { view });
+        }
+        if is_behind {
+            self.ask(vec![from]);
+        }
+    }
+}
