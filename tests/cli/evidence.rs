@@ -95,7 +95,7 @@ fn a_signed_verdict_must_still_follow_from_signed_reports() {
 
 #[test]
 fn the_explanation_in_the_manual_is_what_is_printed() {
-    let manual = fs::read_to_string(repository("docs/operating.md")).unwrap();
+    let manual = fs::read_to_string(repository("docs/slashing.md")).unwrap();
     let signature = vectors()["verdict"]["reports"][0]["signature"].take();
     let printed = folder().run("explain 0 verdict.json", 0);
     let key = vectors()["genesis"]["validators"][0]["identity"]["signing_key"].take();

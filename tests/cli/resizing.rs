@@ -1,9 +1,9 @@
-//! Runs the shell blocks of `docs/resizing.md`, `docs/shards-and-stakes.md` and `docs/work.md` on the
-//! network of `docs/operating.md`.
+//! Runs the shell blocks of `docs/resizing.md` and `docs/integration.md` on the network of
+//! `docs/operating.md`.
 
 use crate::{
     Folder,
-    walkthrough::{follow_the_manual, follow_the_manual_for, shell_blocks},
+    walkthrough::{follow_the_manual, follow_the_manual_for, shell_blocks_under},
 };
 
 #[test]
@@ -24,7 +24,7 @@ fn four_validators_become_ten_and_then_five() {
         lattice status --node 127.0.0.1:7709 --wait 1m > /dev/null || true
         lattice submit --key producer/shard0.key --slot 12 --node 127.0.0.1:7709
         lattice genesis --continue genesis.json --data alice/data --accept-loss --out next.json"#;
-    let steps = [shell_blocks("docs/resizing.md"), vec![afterwards.into()]].concat();
+    let steps = [shell_blocks_under("docs/resizing.md", "Seats"), vec![afterwards.into()]].concat();
     let printed = follow_the_manual_for(600, &Folder::new(), &steps.join("\n"));
     for expected in [
         "validator  9 of 10, ready",
@@ -41,7 +41,7 @@ fn four_validators_become_ten_and_then_five() {
 
 #[test]
 fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
-    let mut manual = shell_blocks("docs/shards-and-stakes.md");
+    let mut manual = shell_blocks_under("docs/resizing.md", "Shards and stakes");
     let killing = r#"
         dave=$!
         eval "calm_$(declare -f pass)"
@@ -72,7 +72,8 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
         kill %2
         lattice submit --key producer/shard1.key --shard 0 --slot 2 --node 127.0.0.1:7703
         lattice verify --stakes --node 127.0.0.1:7703"#;
-    let steps = [manual, shell_blocks("docs/work.md"), vec![afterwards.into()]].concat();
+    let work = shell_blocks_under("docs/integration.md", "4. Pay for work");
+    let steps = [manual, work, vec![afterwards.into()]].concat();
     let folder = Folder::new();
     let printed = follow_the_manual(&folder, &steps.join("\n"));
 

@@ -1,13 +1,13 @@
-//! Runs the shell blocks of `docs/roster.md` on the network of `docs/operating.md`.
+//! Runs the election of `docs/resizing.md` on the network of `docs/operating.md`.
 
 use crate::{
     Folder,
-    walkthrough::{follow_the_manual, shell_blocks},
+    walkthrough::{follow_the_manual, shell_blocks_under},
 };
 
 #[test]
 fn an_election_takes_effect_with_no_command_and_a_bad_file_changes_nothing() {
-    let mut steps = shell_blocks("docs/roster.md");
+    let mut steps = shell_blocks_under("docs/resizing.md", "Elections");
     let before = r#"
         says() { until lattice status | grep "$1"; do sleep 1; done; }
         says 'ignored: cannot read ../roster.json'

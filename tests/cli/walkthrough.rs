@@ -10,8 +10,17 @@ use std::{
 };
 
 pub fn shell_blocks(page: &str) -> Vec<String> {
+    blocks_in(&fs::read_to_string(repository(page)).unwrap())
+}
+
+/// Those of the page's part under this second-level heading.
+pub fn shell_blocks_under(page: &str, heading: &str) -> Vec<String> {
     let page = fs::read_to_string(repository(page)).unwrap();
-    page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().into()).collect()
+    blocks_in(page.split("\n## ").find(|part| part.lines().next() == Some(heading)).unwrap())
+}
+
+fn blocks_in(text: &str) -> Vec<String> {
+    text.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().into()).collect()
 }
 
 /// Returns what the steps printed. `extra` runs before the last, while the nodes are up.
