@@ -4,6 +4,7 @@ import argparse
 import json
 import random
 import shutil
+import signal
 import sys
 import time
 from pathlib import Path
@@ -15,6 +16,8 @@ from lab.upgrade import motions
 from lab.upgrade.traffic import Traffic
 
 INITIAL_STAKE = 1_000_000_000
+LAGGARD = 1
+"""Paused during the lies. A dispute that lacks no report ends in the height that opens it."""
 
 
 def parser() -> argparse.ArgumentParser:
@@ -54,7 +57,8 @@ def without_proofs(verdicts: list[Json]) -> list[Json]:
 
 def await_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
     """Returns the verdicts that the old build has served."""
-    (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed()))
+    nodes.processes[LAGGARD].send_signal(signal.SIGSTOP)
+    (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed(via=0)))
     time.sleep(rng.uniform(0, 0.5) ** 2 * 4)
     (nodes.folder / "motions.json").write_text(json.dumps(nodes.ask(0, "/v1/motions")))
     served = nodes.history(0)
@@ -72,6 +76,7 @@ def kill_all(nodes: Nodes, rng: random.Random) -> None:
 
 def upgrade_one_by_one(nodes: Nodes, pace_s: float, rng: random.Random) -> float:
     """The first loses its data, and so needs an old snapshot. Returns the last start."""
+    nodes.processes[LAGGARD].send_signal(signal.SIGCONT)
     for turn, validator in enumerate(rng.sample(range(nodes.count), nodes.count)):
         time.sleep(pace_s if turn else 0)
         nodes.kill(validator)
@@ -84,8 +89,8 @@ def upgrade_one_by_one(nodes: Nodes, pace_s: float, rng: random.Random) -> float
 def upgrade_one_too_early(nodes: Nodes, new: str) -> None:
     """It waits alone, and falls behind by heights of the old protocol."""
     old, nodes.lattice = nodes.lattice, new
-    nodes.kill(1)
-    nodes.start(1)
+    nodes.kill(LAGGARD)
+    nodes.start(LAGGARD)
     nodes.lattice = old
 
 

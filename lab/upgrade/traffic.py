@@ -40,17 +40,18 @@ class Traffic:
             return
         self.logged.add(place)
 
-    def lie_until_disputed(self) -> Json:
+    def lie_until_disputed(self, via: int) -> Json:
         """Returns the open blocks, as they were served with a dispute among them."""
-        return eventually("a dispute", self.lie_once)
+        earlier = set(self.is_good)
+        return eventually("a dispute", lambda: self.lie_once(via, earlier))
 
-    def lie_once(self) -> Json:
-        via = self.rng.randrange(self.nodes.count)
+    def lie_once(self, via: int, spared: set[Place]) -> Json:
         served = self.nodes.ask(via, "/v1/blocks") or {"blocks": []}
         if any(block["phase"] == "disputed" for block in served["blocks"]):
             return served
         for block in served["blocks"]:
-            if self.is_good[formats.place(block)] == self.lies_about_good:
+            place = formats.place(block)
+            if place not in spared and self.is_good[place] == self.lies_about_good:
                 lie = self.lie(self.rng.choice(self.liars), block)
                 threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
         return None
