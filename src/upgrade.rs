@@ -1,5 +1,5 @@
 //! `lattice node --previous`: runs the previous release until the network switches to this one
-//! (`docs/switching.md`). Until then this release writes to none of the node's files.
+//! (`docs/upgrades.md`). Until then this release writes to none of the node's files.
 
 mod previous;
 pub mod ratchet;

@@ -1,4 +1,4 @@
-"""Measures what grows with a network's age. See docs/storage.md."""
+"""Measures what grows with a network's age. See journal/age.md."""
 
 import argparse
 import hashlib

@@ -1,4 +1,4 @@
-//! What a node serves while it does not know which release to run (`docs/switching.md`): just enough
+//! What a node serves while it does not know which release to run (`docs/upgrades.md`): just enough
 //! for a follower to show it the handovers that it lacks.
 
 use crate::{

@@ -1,5 +1,5 @@
 //! Authenticated messages between validators, of any size up to a limit, over datagrams
-//! (`docs/network.md`).
+//! (`docs/architecture.md`).
 //!
 //! Each pair of validators shares a key through the link keys of the era, so nothing waits for a
 //! handshake, and nothing passes from one era to another. Nothing is encrypted: the log is public.

@@ -1,4 +1,4 @@
-//! How the history outlasts those who held the seats (`docs/network.md`, "Leavers").
+//! How the history outlasts those who held the seats.
 //!
 //! A node that can no longer link with the validators, above all one whose seat was vacated or given
 //! away, *offers* them its history. They fetch from it what no validator gives, and answer each

@@ -1,4 +1,4 @@
-//! BFT ordering of Lattice's log (`docs/ordering.md`).
+//! BFT ordering of Lattice's log (`docs/architecture.md`).
 //!
 //! - [`SigningRecord`] holds the two voting rules on which safety rests.
 //! - [`Replica`] draws leaders, carries votes with linear traffic, and makes certificates of them.

@@ -1,4 +1,4 @@
-//! A network's agreement to switch to another release (`docs/switching.md`).
+//! A network's agreement to switch to another release (`docs/upgrades.md`).
 
 use crate::{Change, Extension, Rules, SNAPSHOT_HEIGHTS};
 

@@ -1,5 +1,5 @@
 //! Lattice's rules as pure integer functions. The numbers in comments (R1, O3, ...) are those of
-//! `docs/protocol.md`, and C1 to C6 those of `docs/calibration.md`.
+//! `docs/protocol.md`, and C1 to C6 those of `docs/execution.md`.
 
 pub mod calibration;
 mod case;

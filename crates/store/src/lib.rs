@@ -1,5 +1,5 @@
 //! What a validator keeps on disk: a [`Journal`] of what it must not forget in a crash, and an
-//! [`Archive`] of every verdict. `docs/storage.md` gives the formats.
+//! [`Archive`] of every verdict. `crates/store/README.md` gives the formats.
 
 mod archive;
 mod database;

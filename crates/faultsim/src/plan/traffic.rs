@@ -1,4 +1,4 @@
-//! Draws the blocks of a run and the lies about them, as a scenario (`docs/scenarios.md`).
+//! Draws the blocks of a run and the lies about them, as a scenario (`docs/testing.md`).
 
 use super::{Fault, Plan, Style};
 use crate::{Millis, Rng, keys::quorum_of};

@@ -1,4 +1,4 @@
-//! Pins the ledger's rules and the encoding of its state (`docs/state.md`). If a digest here
+//! Pins the ledger's rules and the encoding of its state (`crates/ledger/README.md`). If a digest here
 //! changes, nodes of two builds would disagree: that needs a new protocol version.
 //!
 //! `UPDATE_GOLDEN=1 cargo test -p lattice-ledger golden` writes the digests anew.

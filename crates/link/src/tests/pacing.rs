@@ -1,4 +1,4 @@
-//! Uplinks with short queues. `--nocapture` prints the figures in `docs/network.md`.
+//! Uplinks with short queues. `--nocapture` prints the figures.
 
 use super::{mesh::Mesh, *};
 use crate::{

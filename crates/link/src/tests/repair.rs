@@ -1,4 +1,4 @@
-//! `--nocapture` prints the figures in `docs/network.md`.
+//! `--nocapture` prints the figures.
 
 use super::{mesh::Mesh, *};
 

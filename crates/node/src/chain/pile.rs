@@ -1,4 +1,4 @@
-//! Bounds the batches that wait for finality (`docs/ordering.md`).
+//! Bounds the batches that wait for finality.
 //!
 //! While under a quorum are honest and up, a liar can make up the quorum for all but finalizations.
 //! No batch may be dropped then, since it may yet prove to be notarized. Nor may the views stop,

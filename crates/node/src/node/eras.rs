@@ -1,4 +1,4 @@
-//! Ending one era and entering the next (`docs/ordering.md`).
+//! Ending one era and entering the next (`docs/architecture.md`).
 
 use super::{Node, network::EraStatus, parts::Seat};
 use crate::{
