@@ -52,6 +52,6 @@ impl fmt::Display for Account {
         for (label, validators) in lists.into_iter().filter(|(_, list)| !list.is_empty()) {
             write!(f, "\n  {label:<12} validators {validators:?}")?;
         }
-        Ok(())
+        self.0.remarks().iter().try_for_each(|remark| write!(f, "\n{remark}"))
     }
 }

@@ -137,8 +137,14 @@ test("a page says that it is stale, and after a restart all history can be found
   await page.locator("#disputes").getByRole("link", { name: `${shard}/${slot}`, exact: true }).waitFor();
 
   await page.getByRole("link", { name: "History" }).click();
-  await page.waitForURL(/before=/);
-  const total = Number(new URL(page.url()).searchParams.get("before"));
+  await page.waitForURL(`${node}/history`);
+  const newest = async () => Number(await page.locator("#history tbody tr").first().getAttribute("data-key"));
+  const first = await newest();
+  await page.locator("#newer").waitFor();
+  assert.equal(await newest(), first, "the list stands still while verdicts come");
+  await page.reload();
+  const total = (await newest()) + 1;
+  assert.ok(total > first + 1 && first >= 30);
   const listed = [];
   for (;;) {
     const rows = page.locator("#history tbody tr");

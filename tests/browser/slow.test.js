@@ -77,8 +77,9 @@ test("an undisputed block says what it waits for, and open blocks are listed old
     assert.match(summary, /waits for its tie to be broken: .* in \d+ s at the latest/);
   } else {
     assert.match(summary, /waits for (backers|checkers): .*[1-9] more/);
-    assert.match(await page.locator("#awaited").innerText(), /^It awaits validators? \d/);
   }
+  assert.match(summary, /^It waits for a quorum of 5/);
+  await page.locator("#awaited", { hasText: "It awaits validators 1 5 6." }).waitFor();
   assert.ok(Number(/In the log for\s+([\d.]+) s/.exec(text)?.[1]) >= OUTAGE_S, text);
   assert.doesNotMatch(text, /a quorum is/);
   assert.deepEqual(problems, []);

@@ -2,9 +2,12 @@
 //! real durations. No other node need agree.
 
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Heights reach a node this much sooner or later without any outage.
 const JITTER_US: i64 = 2_000_000;
+/// A node that wakes from a pause of its own has the heights that it missed within this time.
+const SETTLING_US: u64 = 10_000_000;
 const KEPT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,31 +16,82 @@ pub struct Pauses {
     offset_us: Option<i64>,
     /// The log time of the height that ended each, and its length. Oldest first.
     known: Vec<(u64, i64)>,
+    /// The spans of log time whose heights it saw only while catching up. Oldest first.
+    unwatched: Vec<Range<u64>>,
+    /// The length of the step that the last pause is blamed on, and the wall clock until which a
+    /// longer one takes the blame. A node that wakes sees a height from before the outage first.
+    #[serde(skip)]
+    blamed: (u64, u64),
     /// The longest step since a height was last timed, and where it ended. An outage leaves a long one.
     #[serde(skip)]
     longest_step: (u64, u64),
 }
 
 impl Pauses {
+    /// A zero stands in for `unwatched`, which releases up to 0.4.0 did not write.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+    }
+
     /// Takes a final height's step of log time. `wall_us` is `None` while the node catches up, when
     /// it sees heights late. Returns whether there is something new to store.
     pub fn note(&mut self, (from_us, to_us): (u64, u64), wall_us: Option<u64>) -> bool {
         self.longest_step = self.longest_step.max((to_us.saturating_sub(from_us), to_us));
-        let Some(seen_us) = wall_us.map(|wall_us| wall_us as i64 - to_us as i64) else {
+        let Some(wall_us) = wall_us else {
+            self.note_unwatched(from_us..to_us);
             return false;
         };
-        let (_, ended_us) = std::mem::take(&mut self.longest_step);
+        if self.offset_us.is_none() {
+            self.note_unwatched(0..to_us);
+        }
+        let (step_us, ended_us) = std::mem::take(&mut self.longest_step);
+        self.shift_blame(step_us, ended_us, wall_us);
+        let seen_us = wall_us as i64 - to_us as i64;
         match (self.offset_us.map(|offset_us| seen_us - offset_us), self.known.last_mut()) {
-            (Some(lag_us), _) if lag_us.abs() < JITTER_US => return false,
-            (Some(lag_us @ 0..), _) => self.known.push((ended_us, lag_us)),
+            (Some(lag_us), _) if lag_us.abs() < JITTER_US => {
+                return self.unwatched.last().is_some_and(|span| span.end == from_us);
+            }
+            (Some(lag_us @ 0..), _) => {
+                self.known.push((ended_us, lag_us));
+                self.blamed = (step_us, wall_us + SETTLING_US);
+            }
             // This node was late itself, so the last pause was shorter than it seemed.
             (Some(lag_us), Some((_, length_us))) => *length_us += lag_us,
             _ => {}
         }
-        self.known.retain(|&(_, length_us)| length_us >= JITTER_US);
+        if self.known.pop_if(|(_, length_us)| *length_us < JITTER_US).is_some() {
+            self.blamed = (0, 0);
+        }
         self.known.drain(..self.known.len().saturating_sub(KEPT));
         self.offset_us = Some(seen_us);
         true
+    }
+
+    fn shift_blame(&mut self, step_us: u64, ended_us: u64, wall_us: u64) {
+        let (blamed_us, until_us) = &mut self.blamed;
+        if let Some((at_us, _)) = self.known.last_mut()
+            && wall_us < *until_us
+            && step_us > 2 * *blamed_us
+        {
+            (*at_us, *blamed_us) = (ended_us, step_us);
+        }
+    }
+
+    fn note_unwatched(&mut self, span: Range<u64>) {
+        match self.unwatched.last_mut() {
+            _ if span.is_empty() => {}
+            Some(last) if span.start <= last.end => {
+                *last = last.start.min(span.start)..last.end.max(span.end);
+            }
+            _ => self.unwatched.push(span),
+        }
+        self.unwatched.drain(..self.unwatched.len().saturating_sub(KEPT));
+    }
+
+    /// Whether it saw each height between two log times as that became final.
+    pub fn has_watched(&self, from_us: u64, to_us: u64) -> bool {
+        self.offset_us.is_some()
+            && self.unwatched.iter().all(|span| span.end <= from_us || to_us <= span.start)
     }
 
     /// The real time between two log times.
@@ -74,6 +128,29 @@ mod tests {
                 [1, 84, 1]
             );
         }
+    }
+
+    #[test]
+    fn a_node_that_was_paused_does_not_blame_the_height_that_had_waited_in_its_socket() {
+        let woken = [(2, Some(135)), (5, Some(135)), (6, Some(136))];
+        let pauses = after(&[&[(1, Some(101))], &woken[..]].concat());
+        let spans = [(1, 2), (2, 6)].map(|(a, b)| pauses.between(a * SECOND, b * SECOND) / SECOND);
+        assert_eq!(spans, [1, 34]);
+    }
+
+    #[test]
+    fn a_node_knows_after_a_restart_which_times_it_did_not_watch() {
+        let pauses = after(&[(1, None), (2, Some(102)), (3, Some(103)), (5, None), (6, Some(106))]);
+        let pauses = Pauses::decode(&postcard::to_stdvec(&pauses).unwrap()).unwrap();
+        let spans = [(0, 1), (2, 3), (2, 4), (4, 6), (5, 6)];
+        let watched = spans.map(|(a, b)| pauses.has_watched(a * SECOND, b * SECOND));
+        assert_eq!(watched, [false, true, false, false, true]);
+    }
+
+    #[test]
+    fn the_pauses_of_an_earlier_release_are_kept() {
+        let stored = postcard::to_stdvec(&(Some(7_i64), vec![(4_u64, 80_i64)])).unwrap();
+        assert_eq!(Pauses::decode(&stored).unwrap().between(0, 5), 85);
     }
 
     #[test]

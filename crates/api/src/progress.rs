@@ -2,11 +2,16 @@
 
 use crate::{
     pauses::Pauses,
-    wire::{Class, Milestone, Moment, Progress, Step, verdict_cause},
+    wire::{Class, Milestone, Moment, Progress, STALLED_MS, Step, verdict_cause},
 };
 use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
+use lattice_node::Attendance;
 use lattice_planner::Planner;
 use lattice_protocol::{Evidence, Role, Rules, ValidatorId, Verdict};
+use std::time::Duration;
+
+/// Heights come closer together than this, unless something is wrong.
+pub const USUAL_GAP: Duration = Duration::from_secs(3);
 
 /// What a verdict does not say of its block's way there.
 #[derive(Clone, Debug)]
@@ -155,6 +160,7 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         step,
         summary,
         age_us: pauses.between(open.logged_us, ledger.now_us()) + stale_us,
+        watched: pauses.has_watched(open.logged_us, ledger.now_us()),
         has: Some(has),
         needs,
         awaits,
@@ -164,6 +170,27 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         deadline_us: dispute.map(|dispute| dispute.deadline_us),
         timeline: timeline(pauses, open.logged_us, &milestones),
     }
+}
+
+/// In a halt, those whom the ledger awaits may have answered long ago. `stale` is the time without a height.
+pub fn unless_halted(
+    account: Progress,
+    rules: &Rules,
+    stale: Duration,
+    attendance: Option<Attendance>,
+) -> Progress {
+    let (awaits, quorum) =
+        (Vec::from_iter(attendance.unwrap_or_default().unreached), rules.quorum());
+    if awaits.len() <= rules.faulty() && stale <= Duration::from_millis(STALLED_MS) {
+        return account;
+    }
+    let summary = format!(
+        "It waits for a quorum of {quorum}: this node has seen no new height for {} s, and no \
+         answer counts without one. This is how it stood then. {}",
+        stale.as_secs(),
+        account.summary
+    );
+    Progress { summary, awaits, ..account }
 }
 
 pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> Progress {
@@ -185,6 +212,7 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         step: Step::Final,
         summary: verdict_cause(verdict).into(),
         age_us: pauses.between(verdict.logged_us, verdict.closed_us),
+        watched: pauses.has_watched(verdict.logged_us, verdict.closed_us),
         has: reports.or(trace.as_ref().map(|trace| trace.readings)),
         needs: 0,
         class: trace.as_ref().and_then(|trace| trace.class),

@@ -61,7 +61,7 @@ pub struct Shared {
 pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64) -> Api {
     let heights = node.subscribe();
     let stored = node.archive().pauses().read();
-    let pauses = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default();
+    let pauses = stored.and_then(|bytes| Pauses::decode(&bytes)).unwrap_or_default();
     let shown_us = node.settled().ledger.now_us();
     let api = Arc::new(Shared {
         pauses: Mutex::new(pauses),
@@ -234,7 +234,14 @@ impl Shared {
 
     pub fn progress_of_open(&self, history: &History, open: &OpenBlock) -> Progress {
         let stale = lock(&self.last_final).map(|at| at.elapsed()).unwrap_or_default();
-        progress::of_open(history.ledger(), open, &lock(&self.pauses), stale.as_micros() as u64)
+        let ledger = history.ledger();
+        let account =
+            progress::of_open(ledger, open, &lock(&self.pauses), stale.as_micros() as u64);
+        // Asking who is up costs a roll call, so a log that moves is not asked.
+        match stale > progress::USUAL_GAP {
+            true => progress::unless_halted(account, ledger.rules(), stale, self.node.attendance()),
+            false => account,
+        }
     }
 
     pub fn progress_of_verdict(&self, verdict: &Verdict) -> Progress {

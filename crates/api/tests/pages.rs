@@ -50,6 +50,16 @@ impl Network {
         self.verdict(0, block).await;
         block
     }
+
+    /// A block's backer loses all of its stake. Returns who that is.
+    async fn ruin(&self, slot: u32) -> u16 {
+        let block = self.open(slot).await;
+        let [backer, others @ ..] = self.order(block).await;
+        self.count(backer, block, reading(Finding::Valid, 100)).await;
+        join_all(others.map(|id| self.count(id, block, reading(Finding::Timeout, 12_000)))).await;
+        assert_eq!(self.verdict(0, block).await.verdict.slashed, [backer]);
+        backer
+    }
 }
 
 #[tokio::test]
@@ -142,17 +152,62 @@ async fn a_block_just_over_the_limit_waits_for_the_tie_and_no_one_is_counted_twi
 #[tokio::test]
 async fn captions_say_what_the_rules_do() {
     let network = Network::ready().await;
-    let block = network.open(0).await;
-    let [backer, others @ ..] = network.order(block).await;
-    network.count(backer, block, reading(Finding::Valid, 100)).await;
-    join_all(others.map(|id| network.count(id, block, reading(Finding::Timeout, 12_000)))).await;
-    assert_eq!(network.verdict(0, block).await.verdict.slashed, [backer]);
+    let backer = network.ruin(0).await;
     assert_says(&network.page("/").await, &["than the reference machine"], &["median"]);
     for path in ["/validators".into(), format!("/validators/{backer}")] {
         let said = ["only if the bench is full"];
         assert_says(&network.page(&path).await, &said, &["for good", "never"]);
     }
     assert_says(alarm_cause(AlarmKind::Unchecked), &["no new answer"], &[]);
+}
+
+#[tokio::test]
+async fn no_one_without_stake_is_in_good_standing_and_a_full_bench_is_not_green() {
+    let network = Network::ready().await;
+    eventually(async || network.html("/").await.contains("status good").then_some(())).await;
+    let released = network.ruin(0).await;
+    assert_ne!(network.ruin(1).await, released);
+    let said = ["2 in good standing", "2 without stake", "The bench is full"];
+    assert_says(&network.html("/").await, &said, &["status good"]);
+    let page = network.page(&format!("/validators/{released}")).await;
+    assert_says(&page, &["not on it", "released early, because the bench was full"], &[]);
+}
+
+#[tokio::test]
+async fn in_a_halt_a_block_waits_for_a_quorum_and_for_no_one_who_is_up() {
+    let network = Network::ready().await;
+    network.open(0).await;
+    network.stop(2);
+    network.stop(3);
+    let page = eventually(async || {
+        Some(network.page("/blocks/0/0").await).filter(|it| it.contains("Nothing has become final"))
+    });
+    assert_says(&page.await, &["It waits for a quorum of 3", "It awaits validators |2|3|."], &[]);
+}
+
+#[tokio::test]
+async fn a_reload_of_the_history_shows_new_verdicts() {
+    let network = Network::ready().await;
+    network.refuse(0).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let opened = http.get(format!("{}/history", network.client(0).url())).send().await.unwrap();
+    network.refuse(1).await;
+    let reloaded = http.get(opened.url().clone()).send().await.unwrap();
+    assert_says(&reloaded.text().await.unwrap(), &["verdict 1"], &[]);
+}
+
+#[tokio::test]
+async fn a_search_finds_a_block_by_its_digest() {
+    let network = Network::ready().await;
+    let blocks = [network.refuse(5).await, network.refuse(6).await, network.open(7).await];
+    for BlockRef { slot, digest, .. } in blocks {
+        for text in [digest.to_string(), digest.to_string()[..24].to_uppercase()] {
+            let page = network.page(&format!("/search?q={text}")).await;
+            assert_says(&page, &[&format!("Shard 0, slot {slot}")], &[]);
+        }
+    }
+    let page = network.page(&format!("/search?q={}", "ab".repeat(32))).await;
+    assert_says(&page, &["No block in the log has"], &[]);
 }
 
 impl Network {

@@ -69,8 +69,10 @@ function updateChildren(shown, fresh) {
 
 /** @returns {Promise<Element | null>} The page's content now, or null if the node gave none. */
 async function fetchMain() {
+  // A list that must stand still names its own address, so that a reload still gives the newest.
+  const address = document.querySelector("[data-pinned]")?.getAttribute("data-pinned") ?? location.href;
   try {
-    const response = await fetch(location.href, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
     return page.querySelector("main");
   } catch {

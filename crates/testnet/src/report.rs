@@ -21,7 +21,7 @@ pub fn render(records: &Records, summary: &Summary) -> String {
             h1 { (scenario) }
             (state_badge(summary.promises_held, "promises held", "promises broken"))
             span.muted {
-                (validators) " validators (" (source) "), " (shards) " shards, "
+                (validators) " validators (" (source) "), " (counted((*shards).into(), "shard")) ", "
                 (duration_s) " s, seed " (seed)
             }
         }
@@ -69,13 +69,13 @@ fn mishaps(records: &Records, summary: &Summary) -> Markup {
                 ". The waits above leave them out."
             }
         }
-        @if summary.outage_s > 0.0 {
-            p.notice { (format!("There was no quorum for {:.0} s.", summary.outage_s)) }
+        @if summary.outage_s + summary.unexcused_outage_s > 0.0 {
+            p.notice { "There was no quorum for " (summary.time_without_quorum()) "." }
         }
         @if summary.nodes_silent > 0 {
             p.notice {
-                "Something outside the scenario stopped or cut off "
-                (counted(summary.nodes_silent, "validator")) "."
+                (counted(summary.nodes_silent, "validator"))
+                " did not answer for a time, without a cause in the scenario."
             }
         }
     }

@@ -53,6 +53,9 @@ pub struct Summary {
     pub alarms: BTreeMap<String, usize>,
     /// Seconds without a connected quorum. The waits include them.
     pub outage_s: f64,
+    /// Further seconds in which nodes that hung left no quorum. They excuse no wait.
+    #[serde(default)]
+    pub unexcused_outage_s: f64,
     /// The longest from a submission to its verdict, less time without a quorum: what P5 limits.
     #[serde(default)]
     pub longest_wait_s: Option<f64>,
@@ -227,6 +230,10 @@ impl Summary {
             breakdown: measured.strain.as_ref().map(Breakdown::of),
             alarms: count_alarms(records),
             outage_s: round(measured.end_s - time_with_quorum(&outages, 0.0..measured.end_s)),
+            unexcused_outage_s: round(
+                time_with_quorum(&outages, 0.0..measured.end_s)
+                    - time_with_quorum(&records.observed_outages(), 0.0..measured.end_s),
+            ),
             longest_wait_s: audit::longest_wait_s(records).map(round),
             longest_wait_after_heal_s: audit::longest_wait_after_heal_s(records).map(round),
             wrong_verdicts: answers.breaches.len(),
@@ -266,8 +273,8 @@ impl Summary {
             peak_received_mbit: measured.peaks.map(|it| ByRole::of(it, |flow| flow.received)),
             dropped_by_uplinks: measured.dropped,
             nodes_checked: checked,
-            nodes_silent: measured
-                .silences
+            nodes_silent: records
+                .all_silences()
                 .iter()
                 .map(|s| s.validator)
                 .collect::<BTreeSet<_>>()

@@ -63,12 +63,16 @@ pub struct Progress {
     pub summary: String,
     /// The real time from its logging until now, or until its verdict.
     pub age_us: u64,
+    /// False if this node did not follow the log for all of that time, as on a follower. It may then
+    /// have missed an outage, or put one in the wrong place.
+    #[serde(default)]
+    pub watched: bool,
     /// The votes or reports that help this step. Null for an undisputed block that ended long ago.
     pub has: Option<usize>,
     /// How many more it needs at least.
     pub needs: usize,
     /// Those whose answers would end this step soonest. For a block that ended lately, those of its
-    /// sample who never answered.
+    /// sample who never answered. While nothing becomes final, those who do not answer this node.
     pub awaits: Vec<ValidatorId>,
     /// Null until its votes have fixed one, and for a block that ended long ago.
     #[serde(default)]
@@ -83,4 +87,13 @@ pub struct Progress {
     pub deadline_us: Option<u64>,
     /// Oldest first. `backed` and `quorum` are forgotten after about 2,000 further verdicts.
     pub timeline: Vec<Moment>,
+}
+
+impl Progress {
+    /// What a reader must know about its times, in sentences.
+    pub fn remarks(&self) -> Vec<String> {
+        let unwatched =
+            "This node did not watch all of that time, so it may have missed an outage.";
+        Vec::from_iter((!self.watched).then(|| unwatched.into()))
+    }
 }

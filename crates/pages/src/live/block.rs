@@ -76,23 +76,23 @@ fn content(
 
 fn open(ledger: &Ledger, title: &str, block: &OpenBlock, progress: &Progress) -> Markup {
     html! {
-            section {
-                h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
-                p #summary { (progress.summary) }
-                (figures(&[
-                    ("Votes so far", block.count_votes(Vote::is_cast).to_string()),
-    ("Reports so far", block.evidence.len().to_string()),
-                    ("In the log for", duration(progress.age_us)),
-                ]))
-            }
-            (timeline(progress))
-            @if block.dispute().is_some() { section {
-                h2 { "Estimates so far" }
-                p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
-                p.muted { "Nothing here is final: the bounds move as reports come in." }
-                (plot::dispute(ledger.rules_of(block), &block.evidence))
-            } }
+        section {
+            h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
+            p #summary { (progress.summary) }
+            (figures(&[
+                ("Votes so far", block.count_votes(Vote::is_cast).to_string()),
+                ("Reports so far", block.evidence.len().to_string()),
+                ("In the log for", duration(progress.age_us)),
+            ]))
         }
+        (timeline(progress))
+        @if block.dispute().is_some() { section {
+            h2 { "Estimates so far" }
+            p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
+            p.muted { "Nothing here is final: the bounds move as reports come in." }
+            (plot::dispute(ledger.rules_of(block), &block.evidence))
+        } }
+    }
 }
 
 /// So that no one takes a newcomer for the operator who was slashed.
@@ -119,10 +119,14 @@ fn closed(
     progress: &Progress,
 ) -> Markup {
     let Verdict { shard, slot, .. } = *verdict;
+    let clock = match progress.watched {
+        true => "By this node's clock, with outages",
+        false => "By this node's clock, incomplete",
+    };
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
         ("From logging to verdict, in log time", duration(verdict.closed_us - verdict.logged_us)),
-        ("By this node's clock, with outages", duration(progress.age_us)),
+        (clock, duration(progress.age_us)),
     ];
     if let Some(opened) = progress.timeline.iter().find(|it| it.milestone == Milestone::Disputed) {
         facts.extend([

@@ -1,6 +1,6 @@
 //! What every live page has around its content.
 
-use super::attendance::status_line;
+use super::{attendance::status_line, bench};
 use crate::view::document;
 use axum::{
     http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY},
@@ -73,7 +73,8 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
 }
 
 fn condition(api: &Api) -> Markup {
-    let warnings = api.health().warnings;
+    let mut warnings = api.health().warnings;
+    warnings.extend(api.history().ok().and_then(|history| bench::overflow(history.ledger())));
     html! {
         div #condition {
             @for warning in &warnings { p.notice { (sentence(warning)) } }

@@ -2,11 +2,7 @@
 
 use super::{Clock, Content, block_link, frame, search::no_page};
 use crate::view::{alarm_badge, decision_badge, duration, headings};
-use axum::{
-    extract::State,
-    http::Uri,
-    response::{IntoResponse, Redirect, Response},
-};
+use axum::{extract::State, http::Uri, response::Response};
 use lattice_api::{
     Api, DisputeQuery, Found, History, Query,
     wire::{ErrorBody, verdict_cause},
@@ -29,14 +25,7 @@ pub async fn verdicts(
     paging: Result<Query<Paging>, ErrorBody>,
 ) -> Response {
     let Ok(Query(Paging { before })) = paging else { return no_page(&api, &uri) };
-    let content = match (api.history(), before) {
-        // Several come every second, so a list that followed them could not be read.
-        (Ok(history), None) if history.verdict_count() > 0 => {
-            return Redirect::to(&format!("/history?before={}", history.verdict_count()))
-                .into_response();
-        }
-        (history, _) => history.and_then(|history| page_of_verdicts(&api, &history, before)),
-    };
+    let content = api.history().and_then(|history| page_of_verdicts(&api, &history, before));
     frame(&api, "History", content)
 }
 
@@ -51,7 +40,8 @@ fn page_of_verdicts(
     let verdicts = (start..end).rev().map(|sequence| history.verdict(sequence));
     let verdicts: Vec<_> = verdicts.collect::<Result<_, _>>()?;
     Ok(Content::live(html! {
-        section #history {
+        // Several come every second, so a list that followed them could not be read.
+        section #history data-pinned=[(end > 0).then(|| format!("?before={end}"))] {
             h2 { "Verdicts, " (total) " in all" }
             @if verdicts.is_empty() { p.muted { "None." } } @else { (table(&Clock::new(api, history), &verdicts)) }
             nav.pager {

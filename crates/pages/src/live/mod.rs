@@ -1,9 +1,11 @@
 //! The live pages. The node renders them, and one small script fetches them again every second.
 
 mod attendance;
+mod bench;
 mod block;
 mod changes;
 mod clock;
+mod digests;
 mod frame;
 mod history;
 mod judging;

@@ -53,6 +53,7 @@ pub fn timeline(progress: &Progress) -> Markup {
                     tr { td { (word(&moment.milestone)) } td { (duration(moment.after_us)) } }
                 } }
             }
+            @for remark in progress.remarks() { p.muted { (remark) } }
             @if !progress.backers.is_empty() { p #backers { "It was backed by" (named(&progress.backers)) } }
             @if !progress.checkers.is_empty() { p #checkers { "It was checked by" (named(&progress.checkers)) } }
             @if !progress.awaits.is_empty() {

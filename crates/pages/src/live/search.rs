@@ -1,6 +1,6 @@
 //! The search box, and the page for an address that leads nowhere.
 
-use super::{Content, block_path, frame, validator_path};
+use super::{Content, block_path, digests, frame, validator_path};
 use axum::{
     extract::State,
     http::{HeaderMap, StatusCode, Uri, header::ACCEPT},
@@ -11,9 +11,11 @@ use maud::html;
 use serde::Deserialize;
 use std::str::FromStr;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Search {
     q: String,
+    /// Where a search for a digest goes on.
+    before: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -66,7 +68,10 @@ fn parse(text: &str) -> Option<Wanted> {
 }
 
 pub async fn page(State(api): State<Api>, search: Result<Query<Search>, ErrorBody>) -> Response {
-    let text = search.map(|Query(search)| search.q).unwrap_or_default();
+    let Search { q: text, before } = search.map(|Query(search)| search).unwrap_or_default();
+    if let Some(digits) = digests::parse(&text) {
+        return digests::page(&api, &digits, before);
+    }
     match places(&api, &text).as_deref() {
         Ok([]) => missing(&api, &format!("Nothing matches “{text}”.")),
         Ok([(_, path)]) => Redirect::to(path).into_response(),
@@ -128,7 +133,7 @@ pub fn missing(api: &Api, why: &str) -> Response {
             h2 { "Not found" }
             p { (why) }
             p {
-                "Search for a block by shard and slot, as in " code { "0/17" } ", or for "
+                "Search for a block by shard and slot, as in " code { "0/17" } ", or by its digest. Or search for "
                 code { "validator 2" } " or " code { "verdict 80" } ". Shards run from 0 to "
                 (ledger.rules().shards - 1) ", and validators from 0 to "
                 (ledger.seats().id_space() - 1) ". The "

@@ -1,7 +1,9 @@
 //! One validator's page: its standing, and the disputes that went against it.
 
 use super::{
-    Clock, Content, block_link, frame,
+    Clock, Content,
+    bench::release,
+    block_link, frame,
     history::{Paging, paged_disputes},
     judging::rules_of,
     search::{missing, no_page},
@@ -14,7 +16,7 @@ use crate::{
 };
 use axum::{extract::State, http::Uri, response::Response};
 use lattice_api::{
-    Api, History, Path, Query,
+    Api, DisputeQuery, History, Path, Query,
     wire::{ErrorBody, Holder, ValidatorEntry, word},
 };
 use lattice_protocol::{ValidatorId, Verdict, Work};
@@ -57,6 +59,8 @@ fn standing(
     let down = api.node.attendance().unwrap_or_default().unreached;
     let bench = entry.benched.then(|| format!("ends {}", bench_end(&entry, ledger.now_us())));
     let offences = ledger.offences().filter(|each| each.report.message.validator == validator);
+    let query = DisputeQuery { before: u64::MAX, slashing: Some(validator), limit: 1 };
+    let slashed_us = api.disputes(history, query)?.disputes.first().map_or(0, |it| it.closed_us);
     Ok(html! {
         h2 { "Validator " (validator) " " (badges(&entry, &down)) }
         @if entry.vacant { p #vacant { "This seat is vacant. Its stake and work are those with which its last operator left, if it had one." } }
@@ -82,6 +86,7 @@ fn standing(
                 @else { "A full bench may release it sooner." }
             }
         }
+        @if let Some(reason) = release(ledger, validator, slashed_us) { p #released { (reason) } }
         @if entry.absent {
             @match ledger.validator(validator).heard_us {
                 Some(heard_us) => p { "It is absent, and was last heard " (clock.ago(heard_us)) "." },

@@ -12,11 +12,14 @@ const BOTTOM: f64 = 200.0;
 type Test = fn(&ValidatorEntry) -> bool;
 
 /// A validator has every mark that fits it, so each count is the API's.
-const KINDS: [(Mark, &str, &str, Test); 5] = [
-    (Mark::Dot, colour::BLUE, "in good standing", |entry| !entry.benched && !entry.absent),
+const KINDS: [(Mark, &str, &str, Test); 6] = [
+    (Mark::Dot, colour::BLUE, "in good standing", |entry| {
+        entry.stake > 0 && !entry.benched && !entry.absent
+    }),
     (Mark::Dot, colour::AMBER, "absent", |entry| entry.absent),
     (Mark::Cross, colour::RED, "benched", |entry| entry.benched),
     (Mark::Ring, colour::RED, "slashed", |entry| entry.slashes > 0),
+    (Mark::Dot, colour::RED, "without stake", |entry| entry.stake == 0),
     (Mark::Ring, colour::PURPLE, "with another flag", |entry| {
         entry.refused_ratio || entry.double_report || entry.suspected_co_scaler
     }),

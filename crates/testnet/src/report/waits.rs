@@ -66,7 +66,7 @@ pub fn plot(records: &Records) -> Plot {
     let seconds = |tick: f64| format!("{} s", tick as f32);
     let ticks: Vec<_> = across.ticks().into_iter().map(|s| (across.at(s), seconds(s))).collect();
     let content = html! {
-        @for outage in records.outages() {
+        @for outage in records.observed_outages() {
             (band((across.at(outage.start), across.at(outage.end)), (TOP, BOTTOM), colour::RED_WASH))
         }
         @for tick in up.ticks() {
@@ -97,7 +97,7 @@ fn bars(records: &Records) -> Vec<Bar> {
         class: "outage",
         text: "no quorum".into(),
         colour: colour::RED,
-        spans: records.outages(),
+        spans: records.observed_outages(),
     };
     let planned = records.plan.scenario.events.iter().map(|event| fault(records, event));
     let all = [no_quorum, outside_faults(records)].into_iter().chain(planned);
@@ -116,7 +116,7 @@ fn fault(records: &Records, event: &Event) -> Bar {
 
 /// The times at which any validator was down that the scenario had not stopped.
 fn outside_faults(records: &Records) -> Bar {
-    let mut silences = records.measurements.silences.clone();
+    let mut silences = records.all_silences();
     silences.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
     let mut spans: Vec<Range<f64>> = Vec::new();
     for silence in &silences {
@@ -126,7 +126,7 @@ fn outside_faults(records: &Records) -> Bar {
         }
     }
     let validators: BTreeSet<_> = silences.iter().map(|silence| silence.validator).collect();
-    let text = format!("stopped from outside: {}", counted(validators.len(), "validator"));
+    let text = format!("silent, not by plan: {}", counted(validators.len(), "validator"));
     Bar { class: "outside-fault", text, colour: colour::AMBER, spans }
 }
 

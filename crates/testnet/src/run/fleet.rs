@@ -195,7 +195,8 @@ impl<'a> Fleet<'a> {
             Some(_) => Vec::new(),
             None => attendance.excused(self.site.layout.host_of(silence.validator), silence, now_s),
         };
-        measurements.silences = measurements.silences.iter().flat_map(excused).collect();
+        measurements.unanswered = std::mem::take(&mut measurements.silences);
+        measurements.silences = measurements.unanswered.iter().flat_map(excused).collect();
         measurements.failed = self.validators();
         measurements.failed.retain(|&validator| loss(validator) == Some(Loss::Failed));
     }

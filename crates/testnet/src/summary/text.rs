@@ -3,6 +3,7 @@
 use super::{Breakdown, ByRole, Period, Spread, Summary, Waits};
 use crate::records::{BlockRecord, HeightTimes, Records};
 use lattice_api::wire::word;
+use lattice_pages::view::counted;
 use lattice_protocol::Verdict;
 use std::fmt::{self, Display};
 
@@ -148,7 +149,11 @@ impl Summary {
             rows.push(("Shards that flood", format!("{count}, with {waits}")));
             rows.push(("Other shards", p99s(&floods.others)));
         }
-        rows.push(("Longest, with a quorum", self.longest_waits()));
+        let longest = match self.unexcused_outage_s > 0.0 {
+            true => "Longest, less excused time",
+            false => "Longest, with a quorum",
+        };
+        rows.push((longest, self.longest_waits()));
         rows.push(("Bad blocks", punishments(whole)));
         rows.extend(attacks.iter().filter(|_| attacks.len() > 1).map(|attack| {
             ("", format!("{} s to {} s: {}", attack.from_s, attack.until_s, punishments(attack)))
@@ -180,9 +185,19 @@ impl Summary {
             ),
             ("An undisputed block", format!("{entries} entries, {executions} executions")),
             ("Checks", format!("{:.1}% of lane time", self.check_percent)),
-            ("Time without a quorum", format!("{:.0} s", self.outage_s)),
+            ("Time without a quorum", self.time_without_quorum()),
         ]);
         rows
+    }
+
+    pub fn time_without_quorum(&self) -> String {
+        let (unexcused, all) = (self.unexcused_outage_s, self.outage_s + self.unexcused_outage_s);
+        match unexcused > 0.0 {
+            true => format!(
+                "{all:.0} s. For {unexcused:.0} s of it validators hung, which excuses no wait"
+            ),
+            false => format!("{all:.0} s"),
+        }
     }
 
     fn network_rows(&self) -> Option<[(&'static str, String); 5]> {
@@ -245,11 +260,8 @@ impl Summary {
 impl Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { scenario, seed, validators, shards, duration_s, .. } = self;
-        let name = scenario.escape_debug();
-        writeln!(
-            f,
-            "{name}: {validators} validators, {shards} shards, {duration_s} s, seed {seed}"
-        )?;
+        let (name, shards) = (scenario.escape_debug(), counted((*shards).into(), "shard"));
+        writeln!(f, "{name}: {validators} validators, {shards}, {duration_s} s, seed {seed}")?;
         for (label, figures) in self.rows() {
             writeln!(f, "  {label:<27}{figures}")?;
         }
