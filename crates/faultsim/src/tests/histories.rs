@@ -1,10 +1,11 @@
-//! Histories that most of a network of four has lost.
+//! Histories that most of a small network has lost.
 
 mod given_up;
 mod rivals;
+mod thirds;
 mod witnesses;
 
-use super::{crash, plan};
+use super::crash;
 use crate::{
     Millis, Plan, Style, Summary,
     plan::{Aftermath, Crash, Fault, Moment, Reform},
@@ -25,8 +26,12 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
+        Self::among(4)
+    }
+
+    fn among(validators: u16) -> Self {
         let version = lattice_protocol::PROTOCOL_VERSION;
-        Self { plan: Plan { style: Style::Disaster, version, ..plan(4, 0, Vec::new()) }, now: 0 }
+        Self { plan: Plan { style: Style::Disaster, version, ..Plan::calm(validators) }, now: 0 }
     }
 
     fn pass(mut self, seconds: u64) -> Self {

@@ -103,7 +103,10 @@ impl Replica {
 
     pub(super) fn outlook(&self) -> Outlook<'_> {
         let (has_listened, has_begun) = (self.listening.is_over, self.has_log_begun());
-        Outlook { seats: self.committee.seats(), ours: self.progress(), has_listened, has_begun }
+        // A node that has lost its journal still has its last vote in its record.
+        let held_after = self.held_votes.foundation().unwrap_or(self.saved_voted);
+        let (seats, ours) = (self.committee.seats(), self.progress());
+        Outlook { seats, ours, has_listened, has_begun, held_after }
     }
 
     pub(super) fn on_listened(&mut self, now: Instant) {
@@ -134,7 +137,7 @@ impl Replica {
             return self.blame(from, "sent a bad answer");
         }
         certificates.into_iter().for_each(|certified| _ = self.on_certified(from, certified, now));
-        self.note_whether_strayed(from, credence == Credence::Strayed);
+        self.note_whether_strayed(from, credence);
         let Some(asked_at) = self.asking.asked_at(nonce) else { return };
         self.note_poll_answer(from, theirs);
         if self.takes_part() && self.is_still(now) {
@@ -164,13 +167,12 @@ impl Replica {
 
     fn end_round_if_due(&mut self, now: Instant) {
         let (committee, was_in_doubt) = (self.committee.clone(), !self.rejoin.is_in_first_round());
-        let Outlook { ours, has_listened, has_begun, .. } = self.outlook();
-        let outlook = Outlook { seats: committee.seats(), ours, has_listened, has_begun };
+        let outlook = Outlook { seats: committee.seats(), ..self.outlook() };
         let Some(voted) = self.rejoin.end_round(self.claim, outlook) else { return };
         (self.asking.rounds, self.asking.next) = (0, now);
         self.timeouts.begin_term(now);
         // If the log needs this node's vote to go on, waiting for the leader would only cost a timeout.
-        if ours.notarized > 0 && voted >= ours.view {
+        if outlook.ours.notarized > 0 && voted >= outlook.ours.view {
             self.give_up(now);
         }
         if self.joined().is_none() {

@@ -1,14 +1,17 @@
-//! What the rest make of it when over a third have strayed (`docs/recovery.md`, rule H7).
+//! What the rest make of it when a third or more have strayed (`docs/recovery.md`, rule H7).
 //!
 //! Only a stray can tell that its batches may replace verdicts, and it forgets that if it is wiped or
 //! goes back once more. Laggards and witnesses would then make those batches final. So strays say so,
-//! and whoever has heard that from an honest one remembers it too.
+//! and whoever has heard that from enough of them remembers it too.
 
 use super::super::{Claim, Credence, Replica};
 use crate::Message;
 use lattice_link::timers::secs;
-use lattice_protocol::ValidatorId;
-use std::{collections::BTreeSet, time::Duration};
+use lattice_protocol::{Seats, ValidatorId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// The pause between a stray's words to all doubles from the first of these to the second.
@@ -18,8 +21,33 @@ const TOLD_APART: [Duration; 2] = [secs(1), secs(64)];
 pub struct Strays {
     /// Those that have said so since this view became final.
     peers: (u64, BTreeSet<ValidatorId>),
+    /// The view from which each went on, until a later one is final. That refutes its batches.
+    unrefuted: BTreeMap<ValidatorId, u64>,
     /// When this node last said so, and the pause after that.
     told: Option<(Instant, Duration)>,
+}
+
+impl Strays {
+    fn note(&mut self, peer: ValidatorId, said: Credence, finalized: u64) {
+        let (since, peers) = &mut self.peers;
+        if std::mem::replace(since, finalized) != finalized {
+            peers.clear();
+        }
+        if let Credence::Strayed { after } = said {
+            peers.insert(peer);
+            self.unrefuted.insert(peer, after);
+        } else {
+            peers.remove(&peer);
+        }
+        self.unrefuted.retain(|_, after| *after >= finalized);
+    }
+
+    /// Whether they leave no quorum, or are all that two quorums need share and so may have made a
+    /// rival. The second takes one fewer if the seats are a multiple of three.
+    fn are_too_many(&self, seats: &Seats) -> bool {
+        self.peers.1.len() > seats.faulty()
+            || self.unrefuted.len() >= 2 * seats.quorum() - seats.count()
+    }
 }
 
 impl Replica {
@@ -31,24 +59,22 @@ impl Replica {
         }
         let pause = told.map_or(TOLD_APART[0], |(_, pause)| TOLD_APART[1].min(2 * pause));
         self.hold.strays.told = Some((now, pause));
-        let (progress, credence) = (self.progress(), Credence::Strayed);
-        let word =
-            Message::Answer { nonce: 0, progress, certificates: Vec::new(), credence, mark: None };
+        let credence = Credence::Strayed { after: self.outlook().held_after };
+        let (progress, certificates) =
+            (self.progress(), Vec::from_iter(self.finalization().cloned()));
+        let word = Message::Answer { nonce: 0, progress, certificates, credence, mark: None };
         self.send(self.others().collect(), word);
     }
 
-    pub(in crate::replica) fn note_whether_strayed(&mut self, peer: ValidatorId, has: bool) {
-        let (finalized, (since, peers)) = (self.progress().finalized, &mut self.hold.strays.peers);
-        if std::mem::replace(since, finalized) != finalized {
-            peers.clear();
-        }
-        _ = if has { peers.insert(peer) } else { peers.remove(&peer) };
-        let is_known = self.claim.awaits_finalization();
-        if peers.len() <= self.committee.seats().faulty() || (is_known && self.joined().is_none()) {
+    pub(in crate::replica) fn note_whether_strayed(&mut self, peer: ValidatorId, said: Credence) {
+        let (finalized, seats) = (self.progress().finalized, self.committee.seats());
+        self.hold.strays.note(peer, said, finalized);
+        let is_known = self.claim.awaits_finalization() && self.joined().is_none();
+        if is_known || !self.hold.strays.are_too_many(seats) {
             return;
         }
         tracing::warn!(
-            "over a third of the validators have voted from disks that had gone back in time, so \
+            "a third of the validators or more have voted from disks that had gone back in time, so \
              the newest batches may replace verdicts. This node makes none of them final"
         );
         self.leave_as(if self.is_holding() { Claim::Strayed } else { Claim::BesideStrays });

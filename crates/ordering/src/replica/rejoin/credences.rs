@@ -21,15 +21,16 @@ pub enum Credence {
     Holding { left_ms: u16 },
     /// It has its own record, but has yet to hear the asker, or enough others. So it may understate.
     Listening,
-    /// It has notarized from a disk that had gone back, or with those that had.
-    Strayed,
+    /// It has notarized from a disk that had gone back, or with those that had. It went on from the
+    /// batch of this view, or from an earlier one.
+    Strayed { after: u64 },
 }
 
 impl Credence {
     /// Whether it is as a power cut, or a first start, leaves a node.
     pub(super) fn is_backing(self, has_begun: bool) -> bool {
         match self {
-            Self::Doubtful | Self::Listening | Self::Strayed => false,
+            Self::Doubtful | Self::Listening | Self::Strayed { .. } => false,
             Self::First => !has_begun,
             Self::Own | Self::Intact | Self::Holding { .. } | Self::Sure => true,
         }
@@ -49,7 +50,11 @@ impl Credence {
     }
 
     fn kind(self) -> Self {
-        if matches!(self, Self::Holding { .. }) { Self::Holding { left_ms: 0 } } else { self }
+        match self {
+            Self::Holding { .. } => Self::Holding { left_ms: 0 },
+            Self::Strayed { .. } => Self::Strayed { after: 0 },
+            plain => plain,
+        }
     }
 }
 

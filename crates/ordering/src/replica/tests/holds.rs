@@ -302,7 +302,7 @@ fn no_third_stops_a_hold_by_saying_that_it_has_strayed() {
     stage.play_until(10);
     let now = stage.now();
     for node in stage.nodes.values_mut() {
-        let (progress, credence) = (node.progress(), crate::Credence::Strayed);
+        let (progress, credence) = (node.progress(), crate::Credence::Strayed { after: u64::MAX });
         let lie =
             Message::Answer { nonce: 0, progress, certificates: Vec::new(), credence, mark: None };
         node.receive(3, lie, now);
@@ -332,12 +332,22 @@ fn a_quorum_of_laggards_and_witnesses_keeps_a_batch_that_it_knows_to_be_final() 
     assert_nothing_is_replaced(Story { laggards: 1, evidence: Evidence::Lock, ..OF_SIX }, |_| {});
 }
 
-/// They see the same if the batch was never final, and the other two have since gone down. Then they
-/// must go on.
+#[test]
+fn so_it_does_with_only_locks_once_the_other_third_has_said_that_it_strayed() {
+    for story in each_witness(OF_SIX) {
+        assert_nothing_is_replaced(story, |_| {});
+    }
+}
+
+/// The other two go down before they have heard a witness. The four see the same if those had never
+/// learned that the batch was notarized, so that it was never final. Then they must go on.
 #[test]
 #[should_panic(expected = "left: Some")]
 fn known_issue_a_quorum_of_laggards_and_witnesses_that_have_only_locks_keeps_the_batch() {
-    assert_nothing_is_replaced(Story { evidence: Evidence::Lock, ..OF_SIX }, |_| {});
+    assert_nothing_is_replaced(Story { evidence: Evidence::Lock, ..OF_SIX }, |stage| {
+        stage.play_until(OF_SIX.heard_in_second);
+        (0..stage.gone_back()).for_each(|id| _ = stage.nodes.remove(&id));
+    });
 }
 
 #[test]

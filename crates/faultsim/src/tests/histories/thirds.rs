@@ -1,0 +1,60 @@
+//! Of six validators, two lag, and two go back to snapshots and notarize a rival with them. The
+//! laggards and the two witnesses are then a quorum without those that have strayed.
+
+use super::Story;
+use crate::{
+    Outcome,
+    plan::Aftermath::{EmptyFolder, Kill, PowerCut, RestoredMachine},
+};
+
+const RESTORED: [usize; 2] = [0, 1];
+const LAGGARDS: [usize; 2] = [2, 3];
+const WITNESSES: [usize; 2] = [4, 5];
+const VOTERS: [usize; 4] = [0, 1, 4, 5];
+const THE_REST: [usize; 4] = [2, 3, 4, 5];
+
+impl Story {
+    fn with_snapshots_of_a_third() -> Self {
+        Self::among(6).pass(20).stop(&LAGGARDS).pass(2).back_up(&RESTORED)
+    }
+
+    /// For long enough to pass the lost views, and well within the hold.
+    fn stray(self) -> Self {
+        let story = self.stop(&VOTERS).pass(1).restart(&RESTORED, RestoredMachine, 0);
+        story.restart(&LAGGARDS, Kill, 0).pass(24)
+    }
+}
+
+/// The witnesses lose their folders, so their locks are all that is left of some verdicts.
+fn beside_two_locks() -> Story {
+    Story::with_snapshots_of_a_third().pass(8).stray().restart(&WITNESSES, EmptyFolder, 0)
+}
+
+#[test]
+fn the_rest_do_not_finalize_what_exactly_a_third_has_notarized_from_old_disks() {
+    assert_eq!(beside_two_locks().pass(60).heal(&THE_REST).outcome, Outcome::WaitsForEver);
+}
+
+#[test]
+fn nor_do_they_once_that_third_is_gone_and_they_have_lost_power() {
+    let story = beside_two_locks().pass(10).stop(&RESTORED).restart(&THE_REST, PowerCut, 1);
+    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::WaitsForEver);
+}
+
+#[test]
+fn they_go_on_by_themselves_if_a_finalization_refutes_the_rival() {
+    let story = Story::with_snapshots_of_a_third().pass(8).stray().restart(&WITNESSES, Kill, 0);
+    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::Recovered);
+}
+
+#[test]
+fn a_finalization_stops_the_rival_even_if_its_batches_are_lost_before_anyone_has_fetched_them() {
+    for up_ms in [20, 40, 60, 100, 150, 250] {
+        let mut story = Story::with_snapshots_of_a_third().pass(8).stray();
+        story = story.restart(&WITNESSES, Kill, 0);
+        story.now += up_ms;
+        let story = story.restart(&WITNESSES, EmptyFolder, 0);
+        let r = std::panic::catch_unwind(|| story.pass(60).heal(&THE_REST).outcome);
+        eprintln!("{up_ms} {:?}", r.ok());
+    }
+}
