@@ -38,7 +38,8 @@ impl Node {
     pub(super) fn vote(&mut self) -> Result<Option<Gap>, NodeError> {
         self.leading.propose_at = None;
         self.replica.set_line(self.network.link.thin_line_rate(), self.network.link.loss());
-        if !self.forks.may_vote(Instant::now()) {
+        // While it lacks the batches of a finalization, any line that it holds whole passes them by.
+        if !self.forks.may_vote(Instant::now()) || self.catch_up.goal().is_some() {
             self.replica.set_fit_to_lead(false);
             return Ok(None);
         }
