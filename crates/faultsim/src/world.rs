@@ -21,6 +21,7 @@ use crate::{
     witness::Deed,
 };
 use anyhow::{Context, Result, ensure};
+use lattice_node::Wait;
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
@@ -471,6 +472,8 @@ impl<'a> World<'a> {
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
             self.conduct.caught_up(index);
+        } else if process.handle.wait() == Some(Wait::Strayed) {
+            self.conduct.strayed(index);
         }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing)?;

@@ -36,6 +36,9 @@ pub struct Conduct {
     notarizing: BTreeSet<(ValidatorId, Ballot)>,
     /// When each view had its first honest vote.
     first_votes: BTreeMap<u64, Millis>,
+    /// By machine, the last view that it notarized from a disk that the plan had put back, if it has
+    /// since said that it has strayed.
+    strayed_until: BTreeMap<usize, u64>,
     last_ran: BTreeMap<ValidatorId, Millis>,
     pub liars_shunned: u64,
 }
@@ -60,11 +63,25 @@ impl Conduct {
 
     pub fn caught_up(&mut self, machine: usize) {
         self.memories.entry(machine).or_default().may_stray = false;
+        self.strayed_until.remove(&machine);
+    }
+
+    /// By its own word.
+    pub fn strayed(&mut self, machine: usize) {
+        let Some(memory) = self.memories.get(&machine).filter(|it| it.may_stray) else { return };
+        let last = memory.votes.keys().rfind(|(_, kind)| *kind == VoteKind::Notarize);
+        self.strayed_until.extend(last.map(|&(view, _)| (machine, view)));
+    }
+
+    /// How many have strayed as far as this view.
+    pub fn strays_at(&self, view: u64) -> usize {
+        self.strayed_until.values().filter(|&&until| until >= view).count()
     }
 
     /// Another history begins, in which no one owes the batches of the last.
     pub fn forget_batches(&mut self) {
         self.notarizing.clear();
+        self.strayed_until.clear();
         self.memories.values_mut().for_each(|memory| memory.may_stray = false);
     }
 

@@ -26,8 +26,10 @@ impl World<'_> {
                 self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
             };
             let serving = self.healed.iter().filter(serves).count();
+            let is_up =
+                self.losses.is_quorum_up(&self.healed, serving) && !self.has_a_rival_drawn_level();
             // Once they are owed they stay so, whichever seats go to new operators.
-            if is_owed || debt.has_begun() || self.losses.is_quorum_up(&self.healed, serving) {
+            if is_owed || debt.has_begun() || is_up {
                 if !debt.has_begun() {
                     self.summary.backlog_ms = self.backlog();
                 }

@@ -3,6 +3,7 @@
 use super::{Outcome, World};
 use crate::{
     Millis,
+    keys::fault_budget,
     plan::{quorum_in, spare_in},
 };
 use anyhow::Result;
@@ -59,6 +60,13 @@ impl World<'_> {
             matches!(wait, Some(Wait::Strayed)) && self.losses.has_gone_back(index)
         };
         self.healed.len() - self.healed.iter().filter(has_strayed).count() < quorum_in(&self.set)
+            || self.has_a_rival_drawn_level()
+    }
+
+    /// Whether more machines than the fault budget have strayed as far as the newest final view. The
+    /// newest certificate may then be theirs, so the rest must not go on from it (rule H7).
+    pub(super) fn has_a_rival_drawn_level(&self) -> bool {
+        self.conduct.strays_at(self.history.view()) > fault_budget(self.set.len() as u16)
     }
 
     fn is_ready(&self, index: usize) -> bool {

@@ -56,11 +56,6 @@ impl HeldVotes {
         self.0.last().is_some_and(|last| last.votes.contains(ballot))
     }
 
-    /// The view of the latest batch from which the votes of a hold went on.
-    pub fn foundation(&self) -> Option<u64> {
-        self.0.iter().filter_map(|it| it.votes.first()).map(|first| first.parent_view).max()
-    }
-
     /// As far as the log was before any held vote that is not final.
     pub fn progress_before(&self) -> Option<Progress> {
         self.0.first().map(|first| first.start.progress)

@@ -72,8 +72,8 @@ pub struct Outlook<'a> {
     pub has_listened: bool,
     /// Whether it knows of any batch of the history in force.
     pub has_begun: bool,
-    /// The view of the batch from which it went on in a hold, or a later one.
-    pub held_after: u64,
+    /// It remembers no vote in a later view.
+    pub voted: u64,
 }
 
 /// With this node.
@@ -154,7 +154,7 @@ impl Rejoin {
         let (seats, has_heard_enough) = (outlook.seats, self.has_heard_enough(outlook));
         let own = if is_backed(answers, outlook) { Credence::Intact } else { Credence::Own };
         match claim {
-            Claim::Strayed => Credence::Strayed { after: outlook.held_after },
+            Claim::Strayed => Credence::Strayed { voted: outlook.voted },
             _ if forgotten.is_some() => Credence::Doubtful,
             Claim::Trusted if has_heard_enough => Credence::Intact,
             Claim::First if !outlook.has_begun => Credence::First,

@@ -103,10 +103,8 @@ impl Replica {
 
     pub(super) fn outlook(&self) -> Outlook<'_> {
         let (has_listened, has_begun) = (self.listening.is_over, self.has_log_begun());
-        // A node that has lost its journal still has its last vote in its record.
-        let held_after = self.held_votes.foundation().unwrap_or(self.saved_voted);
         let (seats, ours) = (self.committee.seats(), self.progress());
-        Outlook { seats, ours, has_listened, has_begun, held_after }
+        Outlook { seats, ours, has_listened, has_begun, voted: self.saved_voted }
     }
 
     pub(super) fn on_listened(&mut self, now: Instant) {

@@ -18,7 +18,7 @@ impl Story {
         Self::among(6).pass(20).stop(&LAGGARDS).pass(2).back_up(&RESTORED)
     }
 
-    /// For long enough to pass the lost views, and well within the hold.
+    /// They notarize for 20 s, which is well within the hold.
     fn stray(self) -> Self {
         let story = self.stop(&VOTERS).pass(1).restart(&RESTORED, RestoredMachine, 0);
         story.restart(&LAGGARDS, Kill, 0).pass(24)
@@ -42,19 +42,24 @@ fn nor_do_they_once_that_third_is_gone_and_they_have_lost_power() {
 }
 
 #[test]
-fn they_go_on_by_themselves_if_a_finalization_refutes_the_rival() {
+fn a_witness_that_has_its_folder_lets_operators_continue_without_a_loss() {
     let story = Story::with_snapshots_of_a_third().pass(8).stray().restart(&WITNESSES, Kill, 0);
-    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::Recovered);
+    let summary = story.pass(60).heal(&THE_REST);
+    assert_eq!((summary.outcome, summary.verdicts_given_up), (Outcome::Continued, 0));
 }
 
 #[test]
+fn the_rest_go_on_by_themselves_if_the_lost_history_has_the_later_views() {
+    let story = Story::with_snapshots_of_a_third().pass(60).stray();
+    let story = story.restart(&WITNESSES[..1], EmptyFolder, 0).restart(&WITNESSES[1..], Kill, 15);
+    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::Recovered);
+}
+
+/// Those that have strayed are gone before they learn of it.
+#[test]
 fn a_finalization_stops_the_rival_even_if_its_batches_are_lost_before_anyone_has_fetched_them() {
-    for up_ms in [20, 40, 60, 100, 150, 250] {
-        let mut story = Story::with_snapshots_of_a_third().pass(8).stray();
-        story = story.restart(&WITNESSES, Kill, 0);
-        story.now += up_ms;
-        let story = story.restart(&WITNESSES, EmptyFolder, 0);
-        let r = std::panic::catch_unwind(|| story.pass(60).heal(&THE_REST).outcome);
-        eprintln!("{up_ms} {:?}", r.ok());
-    }
+    let story = Story::with_snapshots_of_a_third().pass(8).stray().stop(&RESTORED);
+    let story = story.restart(&WITNESSES, Kill, 0);
+    let story = Story { now: story.now + 150, ..story }.restart(&WITNESSES, EmptyFolder, 0);
+    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::WaitsForEver);
 }

@@ -5,7 +5,7 @@
 //! and whoever has heard that from enough of them remembers it too.
 
 use super::super::{Claim, Credence, Replica};
-use crate::Message;
+use crate::{CertifiedBallot, Message};
 use lattice_link::timers::secs;
 use lattice_protocol::{Seats, ValidatorId};
 use std::{
@@ -21,32 +21,43 @@ const TOLD_APART: [Duration; 2] = [secs(1), secs(64)];
 pub struct Strays {
     /// Those that have said so since this view became final.
     peers: (u64, BTreeSet<ValidatorId>),
-    /// The view from which each went on, until a later one is final. That refutes its batches.
-    unrefuted: BTreeMap<ValidatorId, u64>,
+    /// The view of each one's last vote, for as long as the log may go on from its batches.
+    unsuperseded: BTreeMap<ValidatorId, u64>,
     /// When this node last said so, and the pause after that.
     told: Option<(Instant, Duration)>,
 }
 
 impl Strays {
-    fn note(&mut self, peer: ValidatorId, said: Credence, finalized: u64) {
+    fn note(
+        &mut self,
+        peer: ValidatorId,
+        said: Credence,
+        finalized: u64,
+        newest: Option<&CertifiedBallot>,
+    ) {
         let (since, peers) = &mut self.peers;
         if std::mem::replace(since, finalized) != finalized {
             peers.clear();
         }
-        if let Credence::Strayed { after } = said {
+        if let Credence::Strayed { voted } = said {
             peers.insert(peer);
-            self.unrefuted.insert(peer, after);
+            self.unsuperseded.insert(peer, voted);
         } else {
             peers.remove(&peer);
         }
-        self.unrefuted.retain(|_, after| *after >= finalized);
+        self.unsuperseded.retain(|&stray, &mut voted| {
+            let is_of_lost_history = |it: &CertifiedBallot| {
+                it.ballot.view > voted && it.certificate.signers.contains(stray)
+            };
+            voted > finalized && !newest.is_some_and(is_of_lost_history)
+        });
     }
 
     /// Whether they leave no quorum, or are all that two quorums need share and so may have made a
     /// rival. The second takes one fewer if the seats are a multiple of three.
     fn are_too_many(&self, seats: &Seats) -> bool {
         self.peers.1.len() > seats.faulty()
-            || self.unrefuted.len() >= 2 * seats.quorum() - seats.count()
+            || self.unsuperseded.len() >= 2 * seats.quorum() - seats.count()
     }
 }
 
@@ -59,16 +70,15 @@ impl Replica {
         }
         let pause = told.map_or(TOLD_APART[0], |(_, pause)| TOLD_APART[1].min(2 * pause));
         self.hold.strays.told = Some((now, pause));
-        let credence = Credence::Strayed { after: self.outlook().held_after };
-        let (progress, certificates) =
-            (self.progress(), Vec::from_iter(self.finalization().cloned()));
+        let credence = Credence::Strayed { voted: self.saved_voted };
+        let (progress, certificates) = (self.progress(), Vec::from_iter(self.proofs().cloned()));
         let word = Message::Answer { nonce: 0, progress, certificates, credence, mark: None };
         self.send(self.others().collect(), word);
     }
 
     pub(in crate::replica) fn note_whether_strayed(&mut self, peer: ValidatorId, said: Credence) {
         let (finalized, seats) = (self.progress().finalized, self.committee.seats());
-        self.hold.strays.note(peer, said, finalized);
+        self.hold.strays.note(peer, said, finalized, self.certificates.notarization());
         let is_known = self.claim.awaits_finalization() && self.joined().is_none();
         if is_known || !self.hold.strays.are_too_many(seats) {
             return;

@@ -21,9 +21,9 @@ pub enum Credence {
     Holding { left_ms: u16 },
     /// It has its own record, but has yet to hear the asker, or enough others. So it may understate.
     Listening,
-    /// It has notarized from a disk that had gone back, or with those that had. It went on from the
-    /// batch of this view, or from an earlier one.
-    Strayed { after: u64 },
+    /// It has notarized from a disk that had gone back, or with those that had. None of those votes
+    /// was for a later view.
+    Strayed { voted: u64 },
 }
 
 impl Credence {
@@ -52,7 +52,7 @@ impl Credence {
     fn kind(self) -> Self {
         match self {
             Self::Holding { .. } => Self::Holding { left_ms: 0 },
-            Self::Strayed { .. } => Self::Strayed { after: 0 },
+            Self::Strayed { .. } => Self::Strayed { voted: 0 },
             plain => plain,
         }
     }

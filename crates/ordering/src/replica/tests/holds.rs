@@ -302,7 +302,7 @@ fn no_third_stops_a_hold_by_saying_that_it_has_strayed() {
     stage.play_until(10);
     let now = stage.now();
     for node in stage.nodes.values_mut() {
-        let (progress, credence) = (node.progress(), crate::Credence::Strayed { after: u64::MAX });
+        let (progress, credence) = (node.progress(), crate::Credence::Strayed { voted: u64::MAX });
         let lie =
             Message::Answer { nonce: 0, progress, certificates: Vec::new(), credence, mark: None };
         node.receive(3, lie, now);
@@ -334,8 +334,10 @@ fn a_quorum_of_laggards_and_witnesses_keeps_a_batch_that_it_knows_to_be_final() 
 
 #[test]
 fn so_it_does_with_only_locks_once_the_other_third_has_said_that_it_strayed() {
-    for story in each_witness(OF_SIX) {
-        assert_nothing_is_replaced(story, |_| {});
+    for lost_view in [SHORT, LONG] {
+        for story in each_witness(Story { lost_view, ..OF_SIX }) {
+            assert_nothing_is_replaced(story, |_| {});
+        }
     }
 }
 
