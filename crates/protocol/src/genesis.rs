@@ -1,8 +1,8 @@
 //! The genesis file: a network's rules and keys.
 
 use crate::{
-    Anchor, Digest, HexBytes, INITIAL_STAKE, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION,
-    Rules, RulesError, Secret, ValidatorId, points,
+    Anchor, Digest, HexBytes, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION, Rules,
+    RulesError, Secret, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -99,11 +99,6 @@ impl Genesis {
             rules,
             anchors: Vec::new(),
         }
-    }
-
-    /// What the seat's first operator began with.
-    pub fn stake_of(&self, validator: ValidatorId) -> u64 {
-        self.stakes.get(usize::from(validator)).copied().unwrap_or(INITIAL_STAKE)
     }
 
     /// The network's id, which every signature covers, directly or through a history's id.
