@@ -86,6 +86,15 @@ Over 120 s, on seeds 8401 to 8403, the undisputed wait misses its goal too. Both
 | 0.4.0 | 20.6 (19.9–21.1) | 11.6 (8.5–27.7) | 5.8 (5.6–22.4) |
 | `91c5bcec` | 16.8 (16.8–17.7) | 6.6 (5.3–7.2) | 3.9 (3.2–4.1) |
 
+`peak-failure` for 160 s missed its goal of 15 and 6 s, in three alternating pairs on seeds 8501 to 8503. P1 to P7 held in all six. The goal also wants no backer to escape, and one bad block went unpunished.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s | Bad blocks punished |
+|---|---|---|---|---|
+| 0.4.0 | 21.0 | 28.4 (22.0–32.0) | 17.7 (14.0–18.6) | 151 of 153 |
+| `ca810559` | 20.0 | 17.2 (16.8–19.3) | 10.0 (8.6–11.0) | 152 of 153 |
+
+In one run of `realistic` for 100 s, all 900 lost power from 40 to 45 s. The promises held. The longest wait was 47.2 s from submission, and 41.4 s from the restart.
+
 ## `cheap-storm` misses its goal
 
 With its events moved to the first 55 s, it took 22.8 protocol cores and 5.0 for lanes on Zen 3, with heights of 1.0 s and p99s of 28 and 18 s (one run; the goal is 10 and 6). The simulator gives 7.0 and 3.2 s.
