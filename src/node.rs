@@ -9,8 +9,8 @@ use crate::{
     upgrade::{self, Upgrade},
     worker::{self, Placement},
 };
-use anyhow::{Context, ensure};
-use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
+use anyhow::{Context, anyhow, ensure};
+use lattice_execution::{CpuShare, Executor, Fetcher, Isolated, Worker, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
 use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
@@ -71,6 +71,8 @@ pub fn run<E: Executor>(
     args.upgrade.leave_if_child(&config)?;
     let (secrets, committee) = load_keys_and_genesis(&config)?;
     lattice_process::init_logs(config.log_format, config.log_level);
+    let source = process.as_ref().map(|_| E::data_source()).transpose();
+    let source = source.map_err(|cause| anyhow!("cannot open the data source: {cause}"))?.flatten();
     let prepare = |may_write| {
         let record = signing_record::place(&config, committee.id())?;
         let known = consult_folder((&config, &record), &committee, &secrets, may_write);
@@ -133,7 +135,7 @@ pub fn run<E: Executor>(
         label_folder(&config.data, Some(owner))?;
         let (lane_outputs, outputs) = tokio::sync::mpsc::channel(LANE_OUTPUTS);
         let rules = found.succession.current().rules().clone();
-        let (worker, lane) = match placement {
+        let (lanes, lane) = match placement {
             Placement::Thread => {
                 spawn(me, rules, config.lanes, executor, CpuShare::FULL, lane_outputs)
             }
@@ -142,6 +144,10 @@ pub fn run<E: Executor>(
                 spawn_isolated(me, rules, config.lanes, move || worker::command(logs), lane_outputs)
             }
         }?;
+        let worker: Box<dyn Worker> = match source {
+            Some(source) => Box::new(Fetcher::start(lanes, source)?),
+            None => Box::new(lanes),
+        };
         let (committee, seed) = (committee.clone(), rand::random());
         Ok((
             Setup {

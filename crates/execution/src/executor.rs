@@ -1,6 +1,8 @@
 //! The place where a chain puts its virtual machine.
 
+use crate::DataSource;
 use lattice_protocol::{Block, HexBytes};
+use std::convert::Infallible;
 
 /// A fault of this machine, such as a failed read or data that has not come yet. It says nothing
 /// about the block, so the lane drops the run and begins again later. A fault of the block is
@@ -69,5 +71,12 @@ pub trait Executor: Send + 'static {
     /// Its shard should be `u16::MAX`.
     fn test_block(&mut self) -> Option<Block> {
         None
+    }
+
+    /// What fetches the data of the blocks that this validator is asked to run. Without one, the
+    /// chain must bring every block's data to every validator. A node calls this once, outside any
+    /// runtime, and does not start after an error.
+    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        Ok(None::<Infallible>)
     }
 }

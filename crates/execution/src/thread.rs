@@ -14,7 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc::Sender;
+use tokio::sync::mpsc::{Sender, WeakSender};
 
 /// Votes go before execution when cores are short. The lane's readings do not suffer from that.
 pub(crate) const NICENESS: i32 = 5;
@@ -39,7 +39,7 @@ pub fn spawn<E: Executor>(
     executor: impl Fn() -> E,
     share: CpuShare,
     outputs: Sender<Output>,
-) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+) -> io::Result<(Lanes, Arc<LaneStats>)> {
     let meters = (0..lanes.get()).map(|_| Stopwatch::new(executor(), share).watching_sleep());
     let mut meters = meters.collect::<io::Result<Vec<_>>>()?;
     let prepare = |place| {
@@ -57,7 +57,7 @@ pub fn spawn_isolated(
     lanes: LaneCount,
     command: impl Fn() -> Command + Clone + Send + 'static,
     outputs: Sender<Output>,
-) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+) -> io::Result<(Lanes, Arc<LaneStats>)> {
     let meters = (0..lanes.get()).map(|_| Isolated::start(command.clone()));
     let meters = meters.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
     let prepare = |place: Place| {
@@ -73,12 +73,12 @@ fn spawn_if_timeable<S: Runner, B: FnOnce() -> S + Send + 'static>(
     lanes: LaneCount,
     prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
-) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+) -> io::Result<(Lanes, Arc<LaneStats>)> {
     if let Err(coarse) = check_cpu_clocks() {
         tracing::error!("this validator will run no block: {coarse}");
-        return spawn_runners(me, LaneCount::ONE, |_| Untimed::default, outputs);
+        return start(me, LaneCount::ONE, |_| Untimed::default, outputs);
     }
-    spawn_runners(me, lanes, prepare, outputs)
+    start(me, lanes, prepare, outputs)
 }
 
 /// A lane whose figures include its worker's.
@@ -106,11 +106,28 @@ impl Runner for Supervised {
 pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
     lanes: LaneCount,
-    mut prepare: impl FnMut(Place) -> B,
+    prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
+    let (lanes, stats) = start(me, lanes, prepare, outputs)?;
+    Ok((Box::new(lanes), stats))
+}
+
+fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
+    me: ValidatorId,
+    lanes: LaneCount,
+    mut prepare: impl FnMut(Place) -> B,
+    outputs: Sender<Output>,
+) -> io::Result<(Lanes, Arc<LaneStats>)> {
     let (mailbox, stats) = (Arc::new(Mailbox::new(lanes)), Arc::<LaneStats>::default());
-    let handle = Handle { me, lanes, latest: None, mailbox: Lease(mailbox.clone()) };
+    let handle = Lanes {
+        me,
+        count: lanes,
+        latest: None,
+        mailbox: Lease(mailbox.clone()),
+        outputs: outputs.downgrade(),
+        stats: stats.clone(),
+    };
     for place in Place::all(lanes) {
         let (index, mailbox) = (place.index(), Lease(mailbox.clone()));
         let (build, outputs, stats) = (prepare(place), outputs.clone(), stats.clone());
@@ -120,7 +137,7 @@ pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
             drive(build(), index, mailbox, &outputs, &stats);
         })?;
     }
-    Ok((Box::new(handle), stats))
+    Ok((handle, stats))
 }
 
 fn drive(
@@ -196,24 +213,34 @@ impl Drop for Lease {
     }
 }
 
-struct Handle {
-    me: ValidatorId,
-    lanes: LaneCount,
+/// A validator's running lanes. They end when it is dropped.
+pub struct Lanes {
+    pub(crate) me: ValidatorId,
+    count: LaneCount,
     latest: Option<Agenda>,
     mailbox: Lease,
+    /// Weak, since the channel must close with the lanes.
+    pub(crate) outputs: WeakSender<Output>,
+    pub(crate) stats: Arc<LaneStats>,
 }
 
-impl Worker for Handle {
-    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
-        let agenda = Some(planner.agenda(ledger, self.me));
+impl Lanes {
+    pub(crate) fn post(&mut self, agenda: Agenda) {
+        let agenda = Some(agenda);
         if agenda != self.latest {
             let posted = agenda.clone().zip(Some(Instant::now()));
             self.mailbox.0.change(|post| post.agendas.fill(posted));
             self.latest = agenda;
         }
     }
+}
+
+impl Worker for Lanes {
+    fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
+        self.post(planner.agenda(ledger, self.me));
+    }
 
     fn lanes(&self) -> LaneCount {
-        self.lanes
+        self.count
     }
 }

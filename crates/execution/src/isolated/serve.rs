@@ -1,14 +1,16 @@
 //! The worker's side: it confines itself, and then times its executor for one lane.
 
 use super::wire::{Reply, Request, RunId, WorkerSocket, clipped};
-use crate::{Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, procfs, thread::NICENESS};
+use crate::{
+    Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, panics::caught, procfs,
+    thread::NICENESS,
+};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use std::{
     collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind},
     os::fd::AsFd,
-    panic::{AssertUnwindSafe, catch_unwind},
     thread,
     time::Duration,
 };
@@ -26,11 +28,7 @@ pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
     // This fails if the node died too early for the kernel to be told to end the worker with it.
     answer(&mut line, Reply::Done)?;
     let work = || Desk::new(executor())?.work(&mut line);
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        answer(&mut line, Reply::Panicked(clipped(text)))
-    })
+    caught(work).unwrap_or_else(|text| answer(&mut line, Reply::Panicked(clipped(text))))
 }
 
 fn confine(memory_limit: u64) -> io::Result<()> {

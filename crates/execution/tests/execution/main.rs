@@ -1,5 +1,6 @@
 mod answers;
 mod bench;
+mod data;
 mod disagreements;
 mod errors;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]

@@ -1,6 +1,6 @@
 //! The lane's thread, with the real workload and a real ledger.
 
-use lattice_execution::{CpuShare, Executor, LocalError, Output, Workload, spawn};
+use lattice_execution::{CpuShare, Executor, LocalError, Output, Worker, Workload, spawn};
 use lattice_ledger::Ledger;
 use lattice_planner::Planner;
 use lattice_protocol::{Block, HexBytes, LaneCount, Rules};

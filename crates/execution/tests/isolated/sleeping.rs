@@ -5,7 +5,9 @@ use crate::{
     harness::{Net, rules, signed},
     this_program,
 };
-use lattice_execution::{CpuShare, Executor, Fault, LocalError, Output, spawn, spawn_isolated};
+use lattice_execution::{
+    CpuShare, Executor, Fault, LocalError, Output, Worker, spawn, spawn_isolated,
+};
 use lattice_planner::Planner;
 use lattice_protocol::{Block, Entry, Finding, HexBytes, LaneCount, PassCause};
 use rustix::{

@@ -1,0 +1,321 @@
+//! Fetching on real threads, with the real ledger and planner, and a source that a test steers.
+
+use crate::harness::{Net, read, signed, unable, valid};
+use lattice_execution::{
+    CpuShare, DataSource, Fault, Fetcher, LaneFigures, LaneStats, LocalError, Output, Worker,
+    Workload, result_of, spawn,
+};
+use lattice_planner::{Planner, Priority};
+use lattice_protocol::*;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::sync::{mpsc::Receiver, oneshot};
+
+const ME: ValidatorId = 0;
+const PATIENCE: Duration = Duration::from_secs(20);
+/// For what must not happen.
+const GLANCE: Duration = Duration::from_millis(100);
+
+/// A fetch that is under way. It panics if `outcome` is dropped.
+struct Fetch {
+    block: Block,
+    holders: Vec<ValidatorId>,
+    outcome: oneshot::Sender<Result<(), LocalError>>,
+}
+
+struct Steered {
+    fetches: mpsc::Sender<Fetch>,
+    releases: mpsc::Sender<Digest>,
+    held: Vec<Digest>,
+}
+
+impl DataSource for Steered {
+    async fn fetch(&self, block: &Block, holders: &[ValidatorId]) -> Result<(), LocalError> {
+        let (outcome, told) = oneshot::channel();
+        _ = self.fetches.send(Fetch { block: *block, holders: holders.to_vec(), outcome });
+        told.await.expect("a bug in the source")
+    }
+
+    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        Ok(self.releases.send(*salt)?)
+    }
+
+    fn held(&self) -> Result<Vec<Digest>, LocalError> {
+        Ok(self.held.clone())
+    }
+}
+
+struct Validator {
+    fetcher: Fetcher<Steered>,
+    net: Net,
+    planner: Planner,
+    stats: Arc<LaneStats>,
+    outputs: Receiver<Output>,
+    fetches: mpsc::Receiver<Fetch>,
+    releases: mpsc::Receiver<Digest>,
+}
+
+fn block(shard: u16, slot: u32) -> Block {
+    let salt = Digest::of(&[&shard.to_be_bytes(), &slot.to_be_bytes()]);
+    Block { shard, slot, units: 1000, salt, result: result_of(1000, &salt) }
+}
+
+impl Validator {
+    /// Every block needs its vote.
+    fn of_four() -> Self {
+        Self::start(Net::new(4, 1, 3), Vec::new())
+    }
+
+    fn start(net: Net, held: Vec<Digest>) -> Self {
+        let ((sender, outputs), rules) =
+            (tokio::sync::mpsc::channel(999), net.ledger.rules().clone());
+        let (lanes, stats) =
+            spawn(ME, rules, LaneCount::ONE, || Workload, CpuShare::FULL, sender).unwrap();
+        let ((fetched, fetches), (released, releases)) = (mpsc::channel(), mpsc::channel());
+        let fetcher =
+            Fetcher::start(lanes, Steered { fetches: fetched, releases: released, held }).unwrap();
+        Self { net, planner: Planner::default(), fetcher, stats, outputs, fetches, releases }
+    }
+
+    fn height(&mut self, step_ms: u64, entries: &[Entry]) {
+        let effects = self.net.after(1000 * step_ms, entries);
+        self.planner.follow(&self.net.ledger, &effects);
+        self.fetcher.observe(&self.net.ledger, &self.planner);
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..2 * seconds).for_each(|_| self.height(500, &[]));
+    }
+
+    /// Picks a log time whose orders suit the test.
+    fn submit_so_that(&mut self, blocks: &[Block], suits: impl Fn(&[ValidatorId]) -> bool) {
+        let entries = Vec::from_iter(blocks.iter().map(|&block| Entry::Block(signed(block))));
+        let step_ms = (1..).find(|step_ms| {
+            let before = self.net.ledger.clone();
+            self.net.after(1000 * step_ms, &entries);
+            let order = self.net.order(blocks[0].reference());
+            self.net.ledger = before;
+            suits(&order)
+        });
+        self.height(step_ms.unwrap(), &entries);
+    }
+
+    /// It is the first in the block's order.
+    fn submit(&mut self, block: Block) -> BlockRef {
+        self.submit_so_that(&[block], |order| order[0] == ME);
+        block.reference()
+    }
+
+    fn accept_without_it(&mut self, block: BlockRef) {
+        let others = self.net.order(block).into_iter().filter(|&id| id != ME);
+        self.height(100, &Vec::from_iter(others.map(|id| read(id, block, valid(100)))));
+        assert!(self.net.ledger.open_block(block.shard, block.slot).is_none());
+    }
+
+    fn fetch(&self) -> Fetch {
+        self.fetches.recv_timeout(PATIENCE).expect("a fetch")
+    }
+
+    fn end(&self, fetch: Fetch, outcome: Result<(), &str>) {
+        let ended = |figures: LaneFigures| figures.fetched + figures.fetch_errors;
+        let before = ended(self.stats.snapshot());
+        fetch.outcome.send(outcome.map_err(Into::into)).unwrap();
+        until(|| ended(self.stats.snapshot()) > before);
+    }
+
+    fn answer(&mut self) -> Output {
+        let mut answer = None;
+        until(|| {
+            answer = self.answer_so_far();
+            answer.is_some()
+        });
+        answer.unwrap()
+    }
+
+    fn answer_so_far(&mut self) -> Option<Output> {
+        std::iter::from_fn(|| self.outputs.try_recv().ok())
+            .find(|it| !matches!(it, Output::Hello { .. }))
+    }
+
+    #[track_caller]
+    fn assert_quiet(&mut self) {
+        assert_eq!(self.fetches.recv_timeout(GLANCE).ok().map(|fetch| fetch.block), None);
+        assert_eq!((self.answer_so_far(), self.releases.try_recv().ok()), (None, None));
+    }
+
+    #[track_caller]
+    fn assert_runs_after(&mut self, fetch: Fetch) {
+        let block = fetch.block.reference();
+        self.end(fetch, Ok(()));
+        let answer = self.answer();
+        assert!(matches!(answer, Output::Reading(read, _) if read == block), "{answer:?}");
+    }
+}
+
+#[track_caller]
+fn until(mut is_so: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < PATIENCE);
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn a_lane_runs_each_block_as_its_data_comes_without_another_height() {
+    let mut me = Validator::of_four();
+    let [slow, quick] = [0, 1].map(|shard| {
+        me.submit(block(shard, 0));
+        me.fetch()
+    });
+    me.assert_quiet();
+    assert_eq!((me.stats.snapshot().awaiting_data, me.stats.snapshot().executions), (2, 0));
+    me.assert_runs_after(quick);
+    me.assert_runs_after(slow);
+}
+
+#[test]
+fn only_the_blocks_that_it_is_asked_to_run_are_fetched() {
+    let mut me = Validator::start(Net::new(100, 3, 7), Vec::new());
+    let mut asked = 0;
+    for slot in 0..100 {
+        let block = block(0, slot);
+        me.submit_so_that(&[block], |_| true);
+        let duties = me.planner.agenda(&me.net.ledger, ME).duties;
+        if duties.iter().any(|duty| duty.priority < Priority::Spare) {
+            asked += 1;
+            me.assert_runs_after(me.fetch());
+        }
+        me.accept_without_it(block.reference());
+    }
+    assert!(me.fetches.recv_timeout(GLANCE).is_err());
+    assert!((1..25).contains(&asked) && me.stats.snapshot().fetched == asked, "{asked}");
+}
+
+#[test]
+fn a_block_without_answers_does_not_send_everyone_to_its_producer() {
+    let (mut me, block) = (Validator::start(Net::new(100, 3, 7), Vec::new()), block(0, 0));
+    me.submit_so_that(&[block], |order| order[99] == ME);
+    me.wait(12);
+    assert_eq!(me.planner.agenda(&me.net.ledger, ME).duties[0].priority, Priority::Spare);
+    me.assert_quiet();
+}
+
+#[test]
+fn hanging_sources_take_few_places_and_never_another_shards_own() {
+    for (hanging_shards, places) in [(1, 4), (12, 12 + 32)] {
+        let mut me = Validator::of_four();
+        me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
+        for (shard, slot) in (0..hanging_shards).flat_map(|it| (0..5).map(move |slot| (it, slot))) {
+            me.submit(block(shard, slot));
+        }
+        let _hanging = Vec::from_iter((0..places).map(|_| me.fetch()));
+        me.assert_quiet();
+        // Not even with the same salt.
+        me.submit(Block { shard: 39, ..block(0, 0) });
+        me.assert_runs_after(me.fetch());
+    }
+}
+
+#[test]
+fn it_passes_when_the_data_is_due_and_a_fetch_ends_with_its_duty() {
+    let mut me = Validator::of_four();
+    let (block, hanging) = (me.submit(block(0, 0)), me.fetch());
+    me.wait(29);
+    me.assert_quiet();
+    me.wait(1);
+    assert_eq!(me.answer(), Output::Pass(block, PassCause::Unavailable));
+    me.height(100, &[]);
+    me.height(100, &[unable(ME, block)]);
+    until(|| hanging.outcome.is_closed());
+    me.assert_quiet();
+}
+
+#[test]
+fn a_block_that_waits_in_a_moving_line_is_not_missing() {
+    let mut me = Validator::of_four();
+    let blocks = [0, 1, 2, 3, 4].map(|slot| me.submit(block(0, slot)));
+    let first = [(); 4].map(|()| me.fetch());
+    me.wait(29);
+    first.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
+    let _last = me.fetch();
+    me.wait(9);
+    me.assert_quiet();
+    me.wait(1);
+    assert_eq!(me.answer(), Output::Pass(blocks[4], PassCause::Unavailable));
+}
+
+#[test]
+fn a_failed_or_panicked_fetch_is_tried_again_and_told_who_has_run_the_block() {
+    let mut me = Validator::start(Net::new(10, 3, 6), Vec::new());
+    let block = me.submit(block(0, 0));
+    assert_eq!(me.fetch().holders, [0; 0]);
+    me.end(me.fetch(), Err("not found"));
+    me.assert_quiet();
+    me.height(1, &[read(2, block, valid(100)), unable(3, block)]);
+    let third = me.fetch();
+    assert_eq!(third.holders, [2]);
+    me.assert_runs_after(third);
+    assert_eq!(me.stats.snapshot().fetch_errors, 2);
+}
+
+#[test]
+fn data_is_released_after_the_last_verdict_that_needs_it_even_across_a_restart() {
+    let (mut me, [decided, open]) = (Validator::of_four(), [block(0, 0), block(1, 0)]);
+    let twin = Block { shard: 2, ..open };
+    for block in [decided, open, twin] {
+        me.submit(block);
+        me.assert_runs_after(me.fetch());
+        me.height(100, &[read(ME, block.reference(), valid(100))]);
+    }
+    me.accept_without_it(decided.reference());
+    let mut me = Validator::start(me.net, vec![decided.salt, open.salt]);
+    for (closed, released) in [(open, decided.salt), (twin, open.salt)] {
+        me.accept_without_it(closed.reference());
+        me.wait(9);
+        me.assert_quiet();
+        me.wait(1);
+        assert_eq!(me.releases.recv_timeout(PATIENCE), Ok(released));
+    }
+}
+
+#[test]
+fn data_is_kept_for_a_validator_that_owes_a_reading_of_it() {
+    let mut me = Validator::of_four();
+    for slot in 0..9 {
+        let block = me.submit(block(0, slot));
+        me.assert_runs_after(me.fetch());
+        me.height(100, &[0, 1, 2].map(|id| read(id, block, valid(100))));
+    }
+    let owed = *me.net.ledger.arrears(3).unwrap();
+    me.wait(20);
+    let released = BTreeSet::from_iter((0..8).map(|_| me.releases.recv_timeout(PATIENCE).unwrap()));
+    assert!(!released.contains(&owed.block.salt));
+    me.height(100, &[read(3, owed.reference, valid(100))]);
+    me.assert_quiet();
+    me.wait(10);
+    assert_eq!(me.releases.recv_timeout(PATIENCE), Ok(owed.block.salt));
+}
+
+#[test]
+fn a_fault_shows_only_for_data_that_others_get() {
+    for (others_get_it, fault) in [(false, None), (true, Some(Fault::Data))] {
+        let mut me = Validator::of_four();
+        for shard in 0..5 {
+            let block = me.submit(block(shard, 0));
+            let answer =
+                |id| if others_get_it { read(id, block, valid(100)) } else { unable(id, block) };
+            me.height(100, &[answer(1)]);
+            (0..2).for_each(|_| me.end(me.fetch(), Err("refused")));
+            me.height(100, &[2, 3].map(answer));
+        }
+        assert_eq!(me.stats.snapshot().fault, fault);
+        me.submit(block(9, 0));
+        me.assert_runs_after(me.fetch());
+        assert_eq!(me.stats.snapshot().fault, None);
+    }
+}
