@@ -10,6 +10,7 @@ mod holds;
 mod init;
 mod judge;
 mod outdated;
+mod own_executors;
 mod races;
 mod rejoining;
 mod released;

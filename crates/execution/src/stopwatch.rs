@@ -31,7 +31,7 @@ const SHORT_CALL_PART: u64 = 64;
 /// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
 const MOST_DISCOUNTED_PART: u32 = 5;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
-const BURST: Duration = Duration::from_millis(3);
+pub(crate) const BURST: Duration = Duration::from_millis(3);
 
 /// The time of [`CHUNKS`] calls of `work` without noise, going by this many.
 pub(crate) fn time_chunks(clock: Clock, calls: usize, mut work: impl FnMut()) -> Duration {

@@ -1,0 +1,46 @@
+//! Whether the probe does the same work at each call. A shared host changes speed too, by up to two
+//! times, but it seldom does so from one call to the next.
+
+use super::{Outcome, breach, calls::Calls};
+use crate::Executor;
+use std::{ops::RangeInclusive, time::Duration};
+
+const TIME: Duration = Duration::from_millis(500);
+const MOST_CALLS: usize = 20_000;
+const FEWEST_CALLS: usize = 8;
+/// A shorter call is lost in the clock's own cost, and a longer one takes much of a lane's time.
+const LENGTHS: RangeInclusive<Duration> = Duration::from_micros(10)..=Duration::from_millis(1);
+/// For the upper quartile of the ratios between calls in a row.
+const MOST_JITTER: f64 = 1.3;
+/// Between the quickest and the slowest tenth of all calls.
+const MOST_DRIFT: f64 = 4.0;
+const UNSTEADY: &str = "Do exactly the same work at each call, on the same data, and let nothing pile up between calls.";
+
+pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
+    let (mut times, mut spent) = (Vec::new(), Duration::ZERO);
+    while times.len() < FEWEST_CALLS || (spent < TIME && times.len() < MOST_CALLS) {
+        let ((), call) = calls.make("probe", || executor.probe());
+        times.push(call.computing);
+        spent += call.whole();
+    }
+    let ratio = |pair: &[Duration]| pair[0].max(pair[1]).div_duration_f64(pair[0].min(pair[1]));
+    let mut ratios = Vec::from_iter(times.windows(2).map(ratio));
+    ratios.sort_by(f64::total_cmp);
+    times.sort();
+    let jitter = ratios[ratios.len() * 3 / 4];
+    let [low, median, high] = [1, 5, 9].map(|tenths| times[times.len() * tenths / 10]);
+    let found = format!(
+        "a call takes {median:.1?}, and one in four differs from the last by {:.0}% or more",
+        100.0 * (jitter - 1.0)
+    );
+    if !LENGTHS.contains(&median) {
+        let remedy = "Do about 50 µs of work like a block's, and pass its input and result through `std::hint::black_box`.";
+        breach(format!("a call takes {median:.1?}"), remedy)
+    } else if jitter > MOST_JITTER {
+        breach(found, UNSTEADY)
+    } else if high > low.mul_f64(MOST_DRIFT) {
+        breach(format!("its calls drift between {low:.1?} and {high:.1?}"), UNSTEADY)
+    } else {
+        Ok(found)
+    }
+}

@@ -1,0 +1,225 @@
+//! Runs a block in several ways, and compares the results and the lengths of the calls.
+
+use super::{
+    Breach, Outcome, breach,
+    calls::{Calls, Spent},
+};
+use crate::{Executor, LocalError, RunState};
+use lattice_protocol::{Block, Digest};
+use std::time::Duration;
+
+const LONGEST_UNIT: Duration = Duration::from_millis(1);
+/// A lane promises to turn to a more urgent block within this time.
+const LONGEST_OTHER_CALL: Duration = Duration::from_millis(200);
+/// No lane runs a block further, with the default rules.
+const LONGEST_RUN: Duration = Duration::from_secs(12);
+const MADE_UP_RUN: Duration = Duration::from_millis(40);
+
+/// The units of a run's n-th call, given about how many the whole run takes.
+type Cut = fn(u64, u64) -> u64;
+const SINGLY: Cut = |call, units| if call < 1000 { 1 } else { units / 64 };
+const UNEVENLY: Cut = |call, units| units / [997, 13, 101, 7][call as usize % 4] + call % 3;
+const COARSELY: Cut = |_, units| units / 4;
+/// A call's time is the least of so many runs, since an interrupt can lengthen any one.
+const TIMED_RUNS: usize = 3;
+
+/// A block, and what became of its runs.
+pub struct Subject {
+    pub block: Block,
+    name: &'static str,
+    /// How each was found. `None` stands for an invalid block.
+    results: Vec<(&'static str, Option<Digest>)>,
+    lengths: Lengths,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Lengths {
+    dearest_unit: Duration,
+    /// With its method.
+    longest_other: (Duration, &'static str),
+}
+
+struct Trial<'a, E: Executor> {
+    calls: &'a Calls,
+    run: E::Run,
+    units_left: u64,
+    advances: u64,
+    spent: Spent,
+    lengths: Lengths,
+}
+
+pub fn failed(method: &str, error: LocalError) -> Breach {
+    let remedy = "Name a block whose data is here with --salt and --units, and return `Err` only for a fault of the machine.";
+    Breach { found: format!("`{method}` failed: {error}"), remedy }
+}
+
+impl<'a, E: Executor> Trial<'a, E> {
+    fn begin(executor: &mut E, block: &Block, calls: &'a Calls) -> Result<Self, Breach> {
+        let (run, spent) = calls.make("begin", || executor.begin(block));
+        let run = run.map_err(|error| failed("begin", error))?;
+        let lengths = Lengths { longest_other: (spent.computing, "begin"), ..Lengths::default() };
+        let mut trial = Self { calls, run, units_left: block.units, advances: 0, spent, lengths };
+        while executor.state(&trial.run) == RunState::Running
+            && !trial.call("load", None, |run| executor.load(run))?
+        {}
+        Ok(trial)
+    }
+
+    fn call<T>(
+        &mut self,
+        method: &'static str,
+        units: Option<u64>,
+        call: impl FnOnce(&mut E::Run) -> Result<T, LocalError>,
+    ) -> Result<T, Breach> {
+        let (done, spent) = self.calls.make(method, || call(&mut self.run));
+        let Lengths { dearest_unit, longest_other } = &mut self.lengths;
+        match units {
+            Some(units) => *dearest_unit = spent.computing.div_f64(units as f64).max(*dearest_unit),
+            None => *longest_other = (spent.computing, method).max(*longest_other),
+        }
+        self.spent.add(spent);
+        if self.spent.whole() > LONGEST_RUN {
+            let Spent { computing, asleep } = self.spent;
+            let found = format!(
+                "a run was still in `{method}` after {computing:.1?} of work and {asleep:.1?} of sleep"
+            );
+            return breach(found, "Check a block of about a second or less, and let no call wait.");
+        }
+        done.map_err(|error| failed(method, error))
+    }
+
+    /// Says whether there was anything left to do.
+    fn advance(&mut self, executor: &mut E, units: u64) -> Result<bool, Breach> {
+        let units = units.max(1).min(self.units_left);
+        if units == 0 || executor.state(&self.run) != RunState::Running {
+            return Ok(false);
+        }
+        (self.units_left, self.advances) = (self.units_left - units, self.advances + 1);
+        self.call("advance", Some(units), |run| executor.advance(run, units)).map(|()| true)
+    }
+
+    /// In calls that grow with the run, since nothing is known of the units' cost. Returns those done.
+    fn explore(&mut self, executor: &mut E, time: Duration) -> Result<u64, Breach> {
+        let units = self.units_left;
+        while self.spent.whole() < time && self.advance(executor, (units - self.units_left) / 4)? {}
+        Ok(units - self.units_left)
+    }
+
+    fn finish(
+        mut self,
+        executor: &mut E,
+        cut: Cut,
+        units: u64,
+    ) -> Result<(Option<Digest>, Lengths), Breach> {
+        while self.advance(executor, cut(self.advances, units))? {}
+        let result = match executor.state(&self.run) {
+            RunState::Invalid => None,
+            _ => Some(self.call("result", None, |run| Ok(executor.result(run)))?),
+        };
+        Ok((result, self.lengths))
+    }
+}
+
+impl Subject {
+    /// There is at least one, and the given block comes first.
+    pub fn all<E: Executor>(
+        executor: &mut E,
+        given: Option<Block>,
+        calls: &Calls,
+    ) -> Result<Vec<Self>, Breach> {
+        let mut all = Vec::new();
+        if let Some(block) = given {
+            all.push(Self::run("the given block", executor, block, calls)?);
+        }
+        if let Some(block) = calls.make("test_block", || executor.test_block()).0 {
+            let mut subject = Self::run("the test block", executor, block, calls)?;
+            subject.results.push(("by its own claim", Some(block.result)));
+            all.push(subject);
+        }
+        if all.is_empty() {
+            let (salt, result) = Default::default();
+            let endless = Block { shard: 0, slot: 0, units: u64::MAX, salt, result };
+            let units = Trial::begin(executor, &endless, calls)?.explore(executor, MADE_UP_RUN)?;
+            all.push(Self::run("a made-up block", executor, Block { units, ..endless }, calls)?);
+        }
+        Ok(all)
+    }
+
+    fn run<E: Executor>(
+        name: &'static str,
+        executor: &mut E,
+        block: Block,
+        calls: &Calls,
+    ) -> Result<Self, Breach> {
+        let begin = |executor: &mut E| Trial::begin(executor, &block, calls);
+        let mut first = begin(executor)?;
+        let units = first.explore(executor, Duration::MAX)?;
+        let mut results = vec![("in growing calls", first.finish(executor, COARSELY, units)?.0)];
+        let mut timed = Vec::new();
+        for _ in 0..TIMED_RUNS {
+            let (result, lengths) = begin(executor)?.finish(executor, SINGLY, units)?;
+            results.push(("when begun unit by unit", result));
+            timed.push(lengths);
+        }
+        for (how, cut) in [("in uneven calls", UNEVENLY), ("in a few long calls", COARSELY)] {
+            results.push((how, begin(executor)?.finish(executor, cut, units)?.0));
+        }
+        let mut interrupted = begin(executor)?;
+        interrupted.advance(executor, units / 4)?;
+        calls.make("probe", || executor.probe());
+        let mut other = begin(executor)?;
+        other.advance(executor, units / 7)?;
+        for trial in [interrupted, other] {
+            results.push((
+                "beside another run and a probe",
+                trial.finish(executor, COARSELY, units)?.0,
+            ));
+        }
+        let lengths = timed.into_iter().reduce(|one, other| Lengths {
+            dearest_unit: one.dearest_unit.min(other.dearest_unit),
+            longest_other: one.longest_other.min(other.longest_other),
+        });
+        Ok(Self { block, name, results, lengths: lengths.expect("some runs are timed") })
+    }
+}
+
+pub fn check_results(subjects: &[Subject]) -> Outcome {
+    let said =
+        |result: Option<Digest>| result.map_or("is invalid".into(), |it| format!("gives {it}"));
+    let check = |Subject { name, results, .. }: &Subject| {
+        let (first_way, first) = results[0];
+        match results.iter().find(|&&(_, result)| result != first) {
+            None => Ok(format!("{name} {} however it is cut", said(first))),
+            Some(&(way, other)) => breach(
+                format!("{name} {} {first_way}, but {} {way}", said(first), said(other)),
+                "Keep all of a run's state in its `Run`, let nothing depend on the size of a call, a clock or chance, and keep the test block's claim up to date.",
+            ),
+        }
+    };
+    Ok(subjects.iter().map(check).collect::<Result<Vec<_>, _>>()?.join("; "))
+}
+
+pub fn check_calls(subjects: &[Subject]) -> Outcome {
+    let unit = subjects.iter().map(|it| it.lengths.dearest_unit).max().unwrap_or_default();
+    let (time, method) =
+        subjects.iter().map(|it| it.lengths.longest_other).max().unwrap_or_default();
+    if unit > LONGEST_UNIT {
+        let found = format!("one unit took {unit:.1?}, and may take {LONGEST_UNIT:?} at most");
+        return breach(
+            found,
+            "Make units smaller, and prepare a run in `load`. A lane can stop only between calls.",
+        );
+    }
+    if time > LONGEST_OTHER_CALL {
+        let found = format!(
+            "one call of `{method}` took {time:.1?}, and may take {LONGEST_OTHER_CALL:?} at most"
+        );
+        return breach(
+            found,
+            "Spread that work over many calls of `load` or `advance`. A lane can stop only between calls.",
+        );
+    }
+    Ok(format!(
+        "a unit took up to {unit:.1?}, and the longest other call was `{method}` with {time:.1?}"
+    ))
+}

@@ -1,0 +1,71 @@
+use crate::{exit, output::Output};
+use lattice_api::wire::word;
+use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks};
+use lattice_protocol::{Block, Digest};
+use serde::Serialize;
+use std::{fmt, process::ExitCode};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  lattice check-executor
+  lattice check-executor --shard 3 --units 5000000 --salt \"$(sha256sum < block | cut -c-64)\" --json
+
+It checks that results are equal however a run is cut, that calls are short, that the time which a
+lane would sign is the time that a run took, that the probe is steady, and that any data source
+fetches and releases data. It runs the executor's test block, or makes one up. A real block of up
+to a second shows more, so name one too, in the folder where a node would run.
+
+Exits 0 if all checks pass, and 1 if one fails.")]
+pub struct Args {
+    /// The salt of a block to fetch and run, as 64 hexadecimal digits
+    #[arg(long, value_name = "HEX", requires = "units")]
+    salt: Option<Digest>,
+    /// That block's size, in the executor's units
+    #[arg(long, requires = "salt", value_parser = clap::value_parser!(u64).range(1..))]
+    units: Option<u64>,
+    /// That block's shard
+    #[arg(long, default_value_t = 0, requires = "salt")]
+    shard: u16,
+    /// That block's slot
+    #[arg(long, default_value_t = 0, requires = "salt")]
+    slot: u32,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Findings {
+    passed: bool,
+    checks: Vec<Checked>,
+}
+
+pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+    check_cpu_clocks()?;
+    let Args { salt, units, shard, slot, output } = args;
+    let block = salt.zip(units).map(|(salt, units)| Block {
+        shard,
+        slot,
+        units,
+        salt,
+        result: Digest::default(),
+    });
+    let checks = check_contract(executor, block)?;
+    let passed = checks.iter().all(|check| check.passed);
+    output.print(&Findings { passed, checks })?;
+    Ok(exit::answer(passed))
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Checked { check, passed, found, remedy } in &self.checks {
+            writeln!(f, "{:6} {:7} {found}", if *passed { "ok" } else { "FAILED" }, word(check))?;
+            remedy.iter().try_for_each(|remedy| writeln!(f, "{:14} {remedy}", ""))?;
+        }
+        f.write_str(if self.passed {
+            "The executor passed every check."
+        } else {
+            "The executor is not fit for a network yet."
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! The `lattice` command with an executor that has the flaw which `FLAW` names, for `own_executors.rs`.
+
+use lattice::{Block, DataSource, Digest, Executor, LocalError, ValidatorId};
+use lattice_execution::{Chain, Workload, thread_cpu_time};
+use std::{env, fs, process::ExitCode, sync::LazyLock, thread, time::Duration};
+
+static FLAW: LazyLock<String> = LazyLock::new(|| env::var("FLAW").unwrap_or_default());
+const STEPS_IN_A_UNIT: u64 = 5000;
+
+/// The built-in workload. A block's data is an empty file.
+#[derive(Default)]
+struct Flawed {
+    shared: Chain,
+    probes: u64,
+}
+
+fn compute(time: Duration) {
+    let end = thread_cpu_time() + time;
+    while thread_cpu_time() < end {}
+}
+
+impl Executor for Flawed {
+    /// With the units that are done.
+    type Run = (Chain, u64);
+    const EVEN_UNITS: bool = true;
+
+    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
+        if block.shard != u16::MAX {
+            fs::read(block.salt.to_string())?;
+        }
+        if *FLAW == "long-begin" {
+            compute(Duration::from_millis(220));
+        }
+        self.shared = Workload.begin(block)?;
+        Ok((self.shared, 0))
+    }
+
+    fn advance(&mut self, (chain, done): &mut Self::Run, units: u64) -> Result<(), LocalError> {
+        let dear_units = ((*done + units) / 200 - *done / 200) as u32;
+        *done += units;
+        match FLAW.as_str() {
+            "cut" => chain.advance(1),
+            "shared-state" => *chain = self.shared,
+            "sleep" => thread::sleep(Duration::from_micros(100 * units)),
+            "uneven" => compute(Duration::from_millis(20) * dear_units),
+            "hang" => compute(Duration::from_secs(3600)),
+            "deadlock" => thread::sleep(Duration::MAX),
+            "panic" => panic!("division by zero"),
+            _ => {}
+        }
+        chain.advance(units * STEPS_IN_A_UNIT);
+        self.shared = *chain;
+        Ok(())
+    }
+
+    fn result(&mut self, (chain, _): &Self::Run) -> Digest {
+        Workload.result(chain)
+    }
+
+    fn probe(&mut self) {
+        self.probes += 1;
+        let repeats = match FLAW.as_str() {
+            "empty-probe" => 0,
+            "jittery-probe" => 1 + self.probes % 3,
+            "drifting-probe" => 1 + 7 * (self.probes / 200 % 2),
+            _ => 1,
+        };
+        (0..repeats).for_each(|_| Workload.probe());
+    }
+
+    fn test_block(&mut self) -> Option<Block> {
+        Some(Block { units: 1001, ..Workload.test_block()? }).filter(|_| *FLAW == "stale-claim")
+    }
+
+    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        if *FLAW == "settings" { Err("no such peer".into()) } else { Ok(Some(Files)) }
+    }
+}
+
+struct Files;
+
+impl DataSource for Files {
+    async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
+        match FLAW.as_str() {
+            "empty-fetch" => return Ok(()),
+            "blocking-fetch" => thread::sleep(Duration::MAX),
+            _ => {}
+        }
+        if block.salt != Digest::default() || *FLAW == "failing-fetch" {
+            return Err("not found".into());
+        }
+        Ok(fs::write(block.salt.to_string(), "")?)
+    }
+
+    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        if *FLAW == "leak" { Ok(()) } else { Ok(fs::remove_file(salt.to_string())?) }
+    }
+
+    fn held(&self) -> Result<Vec<Digest>, LocalError> {
+        let files = fs::read_dir(".")?.flatten();
+        Ok(files.filter_map(|file| file.file_name().to_str()?.parse().ok()).collect())
+    }
+}
+
+fn main() -> ExitCode {
+    lattice::main_with(Flawed::default)
+}

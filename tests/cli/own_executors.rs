@@ -1,0 +1,102 @@
+//! `lattice check-executor`, on sound executors and on one with each flaw.
+
+use crate::{Folder, LATTICE};
+use serde_json::Value;
+use std::{path::Path, process::Command};
+
+/// The checks that failed.
+fn failures(example: &str, flaw: &str) -> Vec<Value> {
+    let folder = Folder::new();
+    let mut command = Command::new(Path::new(LATTICE).with_file_name("examples").join(example));
+    command.args(["check-executor", "--json", "--units=1000", "--salt", &"0".repeat(64)]);
+    let output = command.env("FLAW", flaw).current_dir(&folder.0).output().unwrap();
+    let findings: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut failed = findings["checks"].as_array().unwrap().clone();
+    failed.retain(|check| check["passed"] == false);
+    assert_eq!(findings["passed"], failed.is_empty());
+    assert_eq!(output.status.code(), Some(i32::from(!failed.is_empty())), "{findings}");
+    failed
+}
+
+/// Each flaw fails just these checks, which say this.
+fn assert_found(flaws: &[(&str, &[(&str, &str)])]) {
+    for &(flaw, expected) in flaws {
+        let failed = failures("flawed_chain", flaw);
+        assert_eq!(failed.len(), expected.len(), "{flaw}: {failed:?}");
+        for (failure, &(check, found)) in failed.iter().zip(expected) {
+            let is_named =
+                failure["check"] == check && failure["found"].as_str().unwrap().contains(found);
+            assert!(is_named && failure["remedy"].is_string(), "{flaw}: {failure}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn sound_executors_pass() {
+    for example in ["own_chain", "flawed_chain"] {
+        assert_eq!(failures(example, "none"), [Value::Null; 0], "{example}");
+    }
+}
+
+#[test]
+fn the_built_in_executor_passes() {
+    Folder::new().says("check-executor", 0, "ok     results the test block gives abc5af57");
+}
+
+#[test]
+fn a_block_needs_both_its_salt_and_its_units() {
+    Folder::new().says("check-executor --units 5", 2, "--salt");
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn results_that_differ_are_named() {
+    assert_found(&[
+        ("cut", &[("results", "unit by unit")]),
+        ("shared-state", &[("results", "beside another run")]),
+        ("stale-claim", &[("results", "by its own claim")]),
+    ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn time_that_a_lane_would_not_count_is_named() {
+    assert_found(&[
+        ("sleep", &[("timing", "slept for")]),
+        ("uneven", &[("calls", "one unit took"), ("timing", "counted as")]),
+    ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn calls_that_are_long_or_never_return_are_named() {
+    assert_found(&[
+        ("long-begin", &[("calls", "`begin` took")]),
+        ("hang", &[("calls", "`advance` computed for over")]),
+        ("deadlock", &[("calls", "`advance` slept for over")]),
+        ("panic", &[("calls", "`advance` panicked: division by zero")]),
+    ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_bad_probe_is_named() {
+    assert_found(&[
+        ("empty-probe", &[("probe", "a call takes")]),
+        ("jittery-probe", &[("probe", "differs from the last")]),
+        ("drifting-probe", &[("probe", "drift between")]),
+    ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_bad_data_source_is_named() {
+    assert_found(&[
+        ("settings", &[("fetch", "no such peer")]),
+        ("failing-fetch", &[("fetch", "not found")]),
+        ("empty-fetch", &[("fetch", "`begin` then failed")]),
+        ("blocking-fetch", &[("fetch", "`fetch` slept for over")]),
+        ("leak", &[("release", "still lists")]),
+    ]);
+}
