@@ -1,17 +1,20 @@
 //! wasmi behind [`Executor`].
 
-use crate::{Program, limits::Limits, module_path};
-use lattice::{Block, Digest, Executor, LocalError, RunState};
-use std::{fs, hint::black_box};
+use crate::{LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources};
+use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState};
+use std::{hint::black_box, path::Path};
 use wasmi::{
     CompilationMode, Config, EnforcedLimits, Engine, Error, Linker, Module, Store, TrapCode,
     TypedFunc, TypedResumableCall, TypedResumableCallOutOfFuel, errors::ErrorKind,
 };
+use wasmparser::{Parser, Payload};
 
+/// The node and its workers share their working folder.
+const HOME: &str = "";
 /// So that a unit of the dearest instructions still takes well under a millisecond.
 const FUEL_PER_UNIT: u64 = 1000;
-/// wasmi compiles a module in one call, which this keeps short.
-const LARGEST_MODULE: usize = 1 << 20;
+/// wasmi compiles a module in one call, which this keeps short. Its data section is only copied.
+const LARGEST_PROGRAM: usize = 1 << 20;
 const PROBE_STEPS: u32 = 5000;
 const TEST_STEPS: u32 = 1_500_000;
 const TEST_UNITS: u64 = 34_501;
@@ -50,8 +53,7 @@ impl Default for Vm {
 
 impl Run {
     pub fn new(module: Vec<u8>, gas_limit: u64) -> Self {
-        let stage =
-            if module.len() > LARGEST_MODULE { Stage::Invalid } else { Stage::Read(module) };
+        let stage = if is_too_large(&module) { Stage::Invalid } else { Stage::Read(module) };
         Self { store: new_store(), stage, units_left: gas_limit, fuel_used: 0 }
     }
 
@@ -63,18 +65,11 @@ impl Run {
 impl Executor for Vm {
     type Run = Run;
 
-    /// Data that is missing, half written or damaged is this machine's trouble, not the block's.
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         if block.salt == Digest::of(&[&self.test_module]) {
             return Ok(Run::new(self.test_module.clone(), block.units));
         }
-        let path = module_path(&block.salt);
-        let module =
-            fs::read(&path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
-        if Digest::of(&[&module]) != block.salt {
-            return Err(format!("{} does not match its name", path.display()).into());
-        }
-        Ok(Run::new(module, block.units))
+        Ok(Run::new(read_module(Path::new(HOME), &block.salt)?, block.units))
     }
 
     fn load(&mut self, run: &mut Run) -> Result<bool, LocalError> {
@@ -131,6 +126,20 @@ impl Executor for Vm {
         let (salt, result) = (Digest::of(&[&self.test_module]), TEST_RESULT.parse().ok()?);
         Some(Block { shard: u16::MAX, slot: 0, units: TEST_UNITS, salt, result })
     }
+
+    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        Sources::open(Path::new(HOME))
+    }
+}
+
+fn is_too_large(module: &[u8]) -> bool {
+    // Each part before the data takes a byte or more, so a further one would be too far in.
+    let mut parts = Parser::new(0).parse_all(module).take(LARGEST_PROGRAM);
+    let data_bytes = parts.find_map(|part| match part {
+        Ok(Payload::DataSection(section)) => Some(section.range().count()),
+        _ => None,
+    });
+    module.len() > LARGEST_MODULE.min(LARGEST_PROGRAM + data_bytes.unwrap_or(0))
 }
 
 /// Each has its own engine, since an engine never frees the code that it has compiled.
@@ -204,6 +213,21 @@ mod tests {
         for module in modules.into_iter().chain(written).chain([vec![], vec![0; 2 << 20]]) {
             assert_eq!(finish(Run::new(module, 10_000), 100).0, None);
         }
+    }
+
+    #[test]
+    fn only_data_may_make_a_module_large() {
+        let is_valid = |module| finish(Run::new(module, 10_000), 100).0.is_some();
+        assert!(is_valid(Program::Arithmetic.module_with_data(10, 1, 5_000_000)));
+        assert!(!is_valid(Program::Arithmetic.module_with_data(10, 1, LARGEST_MODULE)));
+        let padded = |nops| {
+            let code = "nop ".repeat(nops);
+            wat::parse_str(format!(
+                r#"(module (func (export "main") (result i64) {code} i64.const 1))"#
+            ))
+        };
+        assert!(is_valid(padded(LARGEST_PROGRAM / 2).unwrap()));
+        assert!(!is_valid(padded(LARGEST_PROGRAM).unwrap()));
     }
 
     #[test]

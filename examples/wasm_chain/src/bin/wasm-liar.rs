@@ -1,5 +1,5 @@
-//! For tests: signs a vouch for a block without running it, and sends it until the log has an
-//! answer. A node cannot be made to do that, since its lane signs no plain report.
+//! For tests: signs a vouch or an objection without running the block, and sends it until the log has
+//! an answer. A node cannot be made to do that, since its lane signs no plain report.
 
 use anyhow::Context;
 use clap::Parser;
@@ -45,6 +45,9 @@ struct Args {
     salt: Digest,
     #[arg(long)]
     result: Digest,
+    /// Call the block invalid
+    #[arg(long)]
+    object: bool,
 }
 
 #[derive(Deserialize)]
@@ -59,13 +62,15 @@ fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let Args { node, validator, key, genesis, shard, slot, units, salt, result } = Args::parse();
+    let Args { node, validator, key, genesis, shard, slot, units, salt, result, object } =
+        Args::parse();
     let (committee, client) = (Committee::new(read(&genesis)?)?, Client::new(&node));
     let block = Block { shard, slot, units, salt, result }.reference();
     let secret = Secret::from_seed(read::<KeyFile>(&key)?.secret);
-    let vouch = secret.sign(committee.id(), Report { validator, block, reading: LIE });
+    let reading = if object { Reading { finding: Finding::Invalid, ..LIE } } else { LIE };
+    let lie = secret.sign(committee.id(), Report { validator, block, reading });
     loop {
-        match client.submit_report(&vouch).await {
+        match client.submit_report(&lie).await {
             Ok(receipt) if receipt.status != Outcome::Pending => return Ok(()),
             Err(error)
                 if !error.is_transient() && error.code() != Some(ErrorCode::UnknownBlock) =>

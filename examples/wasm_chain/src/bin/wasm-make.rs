@@ -12,11 +12,14 @@ struct Args {
     steps: u32,
     #[arg(long, default_value_t = 0)]
     nonce: u64,
+    /// The size of its data section
+    #[arg(long, default_value_t = 0)]
+    bytes: usize,
 }
 
 fn main() -> Result<(), LocalError> {
-    let Args { program, steps, nonce } = Args::parse();
-    let module = program.module(steps, nonce);
+    let Args { program, steps, nonce, bytes } = Args::parse();
+    let module = program.module_with_data(steps, nonce, bytes);
     let (units, result) = match program {
         Program::Endless | Program::Trap => (u64::from(u32::MAX), Digest::default()),
         _ => execute(module.clone())?,

@@ -1,0 +1,219 @@
+//! Fetches modules over HTTP, from validators that have run them or else from their producer.
+
+use crate::{FETCHED, LARGEST_MODULE, module_name, read_module};
+use anyhow::ensure;
+use lattice::{Block, DataSource, Digest, LocalError, ValidatorId};
+use reqwest::{Client, StatusCode, redirect::Policy};
+use serde::Deserialize;
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+use tempfile::NamedTempFile;
+use url::Url;
+
+const SETTINGS: &str = "sources.json";
+/// Holders may lie or stall, so a try gives them little time before it turns to the producer.
+const HOLDERS_ASKED: usize = 2;
+const HOLDERS_TIME: Duration = Duration::from_secs(3);
+/// A whole sample shares the producer's line. With the holders' time, this fits in one try.
+const PRODUCERS_TIME: Duration = Duration::from_secs(20);
+/// The next try may know of holders.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const UNFINISHED: &str = ".part";
+
+/// The only addresses that are ever asked. No block, holder or redirect can add one.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Addresses {
+    /// By shard.
+    producers: BTreeMap<u16, Url>,
+    #[serde(default)]
+    validators: BTreeMap<ValidatorId, Url>,
+}
+
+pub struct Sources {
+    home: PathBuf,
+    addresses: Addresses,
+    client: Client,
+}
+
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+impl Sources {
+    /// `None` if the operator has written no settings, and so brings every module itself.
+    pub fn open(home: &Path) -> Result<Option<Self>, LocalError> {
+        let open = || {
+            unless_absent(fs::read(home.join(SETTINGS)))?.map(|it| Self::new(home, &it)).transpose()
+        };
+        open().map_err(|error: anyhow::Error| format!("{SETTINGS}: {error:#}").into())
+    }
+
+    fn new(home: &Path, settings: &[u8]) -> anyhow::Result<Self> {
+        let addresses: Addresses = serde_json::from_slice(settings)?;
+        for url in addresses.producers.values().chain(addresses.validators.values()) {
+            ensure!(url.scheme() == "http", "{url} does not begin with http://");
+        }
+        let client = Client::builder().no_proxy().redirect(Policy::none());
+        let client = client.read_timeout(LONGEST_SILENCE).build()?;
+        Ok(Self { home: home.into(), addresses, client })
+    }
+
+    async fn download(&self, from: &Url, salt: &Digest, time: Duration) -> anyhow::Result<Vec<u8>> {
+        let mut url = from.clone();
+        url.path_segments_mut().expect("HTTP has paths").pop_if_empty().push(&module_name(salt));
+        let mut answer = self.client.get(url).timeout(time).send().await?;
+        ensure!(answer.status() == StatusCode::OK, "it answered {}", answer.status());
+        let mut module = Vec::new();
+        while let Some(chunk) = answer.chunk().await? {
+            ensure!(
+                module.len() + chunk.len() <= LARGEST_MODULE,
+                "it sent over {LARGEST_MODULE} bytes"
+            );
+            module.extend_from_slice(&chunk);
+        }
+        ensure!(Digest::of(&[&module]) == *salt, "its data does not match the block's hash");
+        Ok(module)
+    }
+
+    fn path(&self, salt: &Digest) -> PathBuf {
+        self.home.join(FETCHED).join(module_name(salt))
+    }
+
+    /// Whole or not at all, since peers read the folder. It needs no sync: a torn copy is fetched again.
+    fn store(&self, salt: &Digest, module: &[u8]) -> io::Result<()> {
+        let folder = self.home.join(FETCHED);
+        fs::create_dir_all(&folder)?;
+        let mut file = NamedTempFile::with_suffix_in(UNFINISHED, folder)?;
+        file.write_all(module)?;
+        Ok(file.persist(self.path(salt)).map(drop)?)
+    }
+}
+
+impl DataSource for Sources {
+    async fn fetch(&self, block: &Block, holders: &[ValidatorId]) -> Result<(), LocalError> {
+        let (Block { shard, slot, salt, .. }, began) = (block, Instant::now());
+        if read_module(&self.home, salt).is_ok() {
+            return Ok(());
+        }
+        let holders = holders.iter().filter_map(|id| self.addresses.validators.get(id));
+        let holders = holders.take(HOLDERS_ASKED).map(|url| (url, HOLDERS_TIME));
+        let producer = self.addresses.producers.get(shard).map(|url| (url, PRODUCERS_TIME));
+        let mut failures = Vec::new();
+        for (from, time) in holders.chain(producer) {
+            match self.download(from, salt, time).await {
+                Ok(module) => {
+                    self.store(salt, &module)
+                        .map_err(|error| format!("cannot store it: {error}"))?;
+                    let (bytes, time_us) = (module.len(), began.elapsed().as_micros() as u64);
+                    tracing::info!(shard, slot, %from, bytes, time_us, "fetched a module");
+                    return Ok(());
+                }
+                Err(error) => failures.push(format!("{from}: {}", error.root_cause())),
+            }
+        }
+        if producer.is_none() {
+            failures.push(format!("{SETTINGS} names no producer for shard {shard}"));
+        }
+        Err(failures.join("; ").into())
+    }
+
+    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        Ok(unless_absent(fs::remove_file(self.path(salt))).map(drop)?)
+    }
+
+    /// It also clears away what a crash left half written.
+    fn held(&self) -> Result<Vec<Digest>, LocalError> {
+        let mut salts = Vec::new();
+        for file in unless_absent(fs::read_dir(self.home.join(FETCHED)))?.into_iter().flatten() {
+            let file = file?;
+            let name = file.file_name().to_string_lossy().into_owned();
+            if name.ends_with(UNFINISHED) {
+                fs::remove_file(file.path())?;
+            }
+            salts.extend(name.strip_suffix(".wasm").and_then(|salt| salt.parse::<Digest>().ok()));
+        }
+        Ok(salts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{Router, response::Redirect, routing::get};
+    use serde_json::json;
+    use tempfile::TempDir;
+    use tokio::net::TcpListener;
+
+    const MODULE: &[u8] = b"a module";
+    const SERVERS: [&str; 6] = ["sound", "corrupt", "huge", "absent", "redirecting", "hanging"];
+
+    /// Shard `n`'s producer and validator `n` are both the `n`-th of the servers.
+    async fn sources() -> (Sources, TempDir) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = SERVERS.map(|it| format!("http://{}/{it}", listener.local_addr().unwrap()));
+        let router = Router::new()
+            .route("/sound/{name}", get(async || MODULE))
+            .route("/corrupt/{name}", get(async || "another module"))
+            .route("/huge/{name}", get(async || vec![0; LARGEST_MODULE + 1]))
+            .route("/redirecting/{name}", get(async || Redirect::temporary("/sound/it")))
+            .route("/hanging/{name}", get(std::future::pending::<()>));
+        tokio::spawn(lattice_api::serve(listener, router));
+        let (urls, home) = (BTreeMap::from_iter((0..).zip(urls)), TempDir::new().unwrap());
+        let settings = json!({ "producers": urls, "validators": urls }).to_string();
+        (Sources::new(home.path(), settings.as_bytes()).unwrap(), home)
+    }
+
+    fn block(shard: u16) -> Block {
+        Block { shard, slot: 1, units: 1, salt: Digest::of(&[MODULE]), result: Digest::default() }
+    }
+
+    #[tokio::test]
+    async fn a_bad_answer_is_named_and_nothing_is_stored() {
+        let (sources, _home) = sources().await;
+        let causes = ["block's hash", "sent over", "404", "307"];
+        for (shard, cause) in (1..).zip(causes).chain([(9, "no producer for shard 9")]) {
+            let error = sources.fetch(&block(shard), &[]).await.unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+        assert_eq!(sources.held().unwrap(), []);
+    }
+
+    #[tokio::test]
+    async fn a_holder_or_the_producer_makes_up_for_the_others() {
+        let (sources, home) = sources().await;
+        for (block, holders) in [(block(3), [99, 1, 0]), (block(0), [5, 1, 2])] {
+            sources.fetch(&block, &holders).await.unwrap();
+            assert_eq!(read_module(home.path(), &block.salt).unwrap(), MODULE);
+            assert_eq!(sources.held().unwrap(), [block.salt]);
+            sources.release(&block.salt).unwrap();
+            assert_eq!(sources.held().unwrap(), []);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_damaged_copy_is_fetched_again() {
+        let ((sources, home), salt) = (sources().await, block(0).salt);
+        sources.store(&salt, b"a mod").unwrap();
+        sources.fetch(&block(0), &[]).await.unwrap();
+        assert_eq!(read_module(home.path(), &salt).unwrap(), MODULE);
+        sources.fetch(&block(3), &[]).await.unwrap();
+    }
+
+    #[test]
+    fn settings_are_optional_and_bad_ones_are_named() {
+        let home = TempDir::new().unwrap();
+        assert!(Sources::open(home.path()).unwrap().is_none());
+        fs::write(home.path().join(SETTINGS), r#"{"producers": {"0": "file:///a"}}"#).unwrap();
+        let error = Sources::open(home.path()).err().unwrap().to_string();
+        assert_eq!(error, "sources.json: file:///a does not begin with http://");
+    }
+}
