@@ -61,6 +61,10 @@ pub fn exit_on_panic() {
     const PANICKED: u8 = 101;
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // A producer's data could otherwise end every node that fetches it. The fetch fails instead.
+        if lattice_execution::is_data_thread() {
+            return tracing::error!(%panic, "the data source panicked");
+        }
         exit_soon(PANICKED);
         logs::flush();
         report(panic);
