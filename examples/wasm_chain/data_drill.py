@@ -162,6 +162,10 @@ class Network:
         who = [f"--validator={liar}", f"--key={liar}/validator.key"]
         return [self.bin / "wasm-liar", f"--node=http://{self.api}", *who, *flags]
 
+    def votes(self, place: tuple[int, int]) -> int:
+        blocks = get(self.api, "/v1/blocks")["blocks"]
+        return sum(it["vote_count"] for it in blocks if (it["shard"], it["slot"]) == place)
+
     def decide(self, block: Block, *lies: list[object]) -> Block:
         """The producer is in league with any liars, and serves no data until they are heard."""
         name, modules = f"{block.made['salt']}.wasm", self.producers.modules
@@ -171,8 +175,10 @@ class Network:
         began, place = time.monotonic(), (block.shard, block.slot)
         with ThreadPoolExecutor(len(lies) + 1) as pool:
             commands = [*lies, [*submit, "--no-wait"]]
-            list(pool.map(lambda words: run(*words, *flags, cwd=self.dir), commands))
-        modules.update(withheld)
+            sent = pool.map(lambda words: run(*words, *flags, cwd=self.dir), commands)
+            until("the liars are heard", lambda: not lies or self.votes(place) >= len(lies))
+            modules.update(withheld)
+            list(sent)
         verdicts = self.dir / "verdicts.jsonl"
         until(f"{place} has a verdict", lambda: place in read_verdicts(verdicts))
         block.verdict, block.wait_s = read_verdicts(verdicts)[place], time.monotonic() - began
