@@ -1,6 +1,11 @@
-use crate::{exit, output::Output};
+use crate::{
+    exit,
+    output::Output,
+    worker::{self, Placement},
+};
 use lattice_api::wire::word;
 use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks};
+use lattice_process::{Level, LogFormat};
 use lattice_protocol::{Block, Digest};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
@@ -32,6 +37,8 @@ pub struct Args {
     slot: u32,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    worker: worker::Args,
 }
 
 #[derive(Serialize)]
@@ -40,9 +47,16 @@ struct Findings {
     checks: Vec<Checked>,
 }
 
-pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(
+    args: Args,
+    executor: impl Fn() -> E,
+    placement: Placement,
+) -> anyhow::Result<ExitCode> {
+    if let Some(logs) = args.worker.logs() {
+        return worker::run(logs, executor);
+    }
     check_cpu_clocks()?;
-    let Args { salt, units, shard, slot, output } = args;
+    let Args { salt, units, shard, slot, output, .. } = args;
     let block = salt.zip(units).map(|(salt, units)| Block {
         shard,
         slot,
@@ -50,7 +64,9 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         salt,
         result: Digest::default(),
     });
-    let checks = check_contract(executor, block)?;
+    let command = || worker::command((LogFormat::Text, Level::WARN));
+    let worker = matches!(placement, Placement::Worker).then_some(command);
+    let checks = check_contract(executor, worker, block)?;
     let passed = checks.iter().all(|check| check.passed);
     output.print(&Findings { passed, checks })?;
     Ok(exit::answer(passed))

@@ -2,7 +2,14 @@
 
 use lattice::{Block, DataSource, Digest, Executor, LocalError, ValidatorId};
 use lattice_execution::{Chain, Workload, thread_cpu_time};
-use std::{env, fs, process::ExitCode, sync::LazyLock, thread, time::Duration};
+use std::{
+    env, fs,
+    hint::black_box,
+    process::{self, ExitCode},
+    sync::LazyLock,
+    thread,
+    time::Duration,
+};
 
 static FLAW: LazyLock<String> = LazyLock::new(|| env::var("FLAW").unwrap_or_default());
 const STEPS_IN_A_UNIT: u64 = 5000;
@@ -32,6 +39,9 @@ impl Executor for Flawed {
             compute(Duration::from_millis(220));
         }
         self.shared = Workload.begin(block)?;
+        if *FLAW == "process" {
+            self.shared.advance(u64::from(process::id() % 10_007));
+        }
         Ok((self.shared, 0))
     }
 
@@ -45,6 +55,8 @@ impl Executor for Flawed {
             "uneven" => compute(Duration::from_millis(20) * dear_units),
             "hang" => compute(Duration::from_secs(3600)),
             "deadlock" => thread::sleep(Duration::MAX),
+            "exit" => process::exit(0),
+            "memory" => drop(black_box(vec![0_u8; Self::MEMORY_LIMIT as usize])),
             "panic" => panic!("division by zero"),
             _ => {}
         }

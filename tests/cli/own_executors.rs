@@ -55,6 +55,7 @@ fn results_that_differ_are_named() {
     assert_found(&[
         ("cut", &[("results", "unit by unit")]),
         ("shared-state", &[("results", "beside another run")]),
+        ("process", &[("results", "on a lane")]),
         ("stale-claim", &[("results", "by its own claim")]),
     ]);
 }
@@ -73,9 +74,11 @@ fn time_that_a_lane_would_not_count_is_named() {
 fn calls_that_are_long_or_never_return_are_named() {
     assert_found(&[
         ("long-begin", &[("calls", "`begin` took")]),
-        ("hang", &[("calls", "`advance` computed for over")]),
-        ("deadlock", &[("calls", "`advance` slept for over")]),
-        ("panic", &[("calls", "`advance` panicked: division by zero")]),
+        ("hang", &[("calls", "call computed for over")]),
+        ("deadlock", &[("calls", "call slept for over")]),
+        ("panic", &[("calls", "panicked: division by zero")]),
+        ("exit", &[("calls", "exit status: 0")]),
+        ("memory", &[("calls", "SIGABRT")]),
     ]);
 }
 

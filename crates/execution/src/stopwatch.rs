@@ -45,6 +45,11 @@ pub(crate) fn time_chunks(clock: Clock, calls: usize, mut work: impl FnMut()) ->
     without_noise(&mut chunks[..calls]).0 * CHUNKS as u32 / calls as u32
 }
 
+/// An invalid block's result differs from the one that it claims, whichever that is.
+pub(crate) fn other_than(claimed: Digest) -> Digest {
+    HexBytes(claimed.0.map(|byte| !byte))
+}
+
 pub struct Stopwatch<E> {
     executor: E,
     clock: Clock,
@@ -261,11 +266,10 @@ impl<E: Executor> Stopwatch<E> {
         Ok((times, ended.then(|| self.conclude(timed))))
     }
 
-    /// An invalid block's result differs from the one that it claims, whichever that is.
     fn conclude(&mut self, timed: &mut TimedRun<E::Run>) -> Digest {
         timed.units_done = timed.units;
         if timed.state == RunState::Invalid {
-            return HexBytes(timed.claimed.0.map(|byte| !byte));
+            return other_than(timed.claimed);
         }
         let start = self.clock.now();
         let result = self.executor.result(&timed.run);

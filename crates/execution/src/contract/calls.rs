@@ -1,6 +1,6 @@
 //! Times each call into a chain's code, and lets another thread see one that does not end.
 
-use super::{Check, Checked, breach};
+use super::{Check, Checked, breach, lane::DEADLY};
 use crate::{Clock, sleep_watch::SleepWatch};
 use std::{
     io,
@@ -9,7 +9,7 @@ use std::{
 };
 
 /// A lane ends its worker after this, on the reference machine and with the default rules.
-const HANG: Duration = Duration::from_secs(4);
+pub const HANG: Duration = Duration::from_secs(4);
 
 pub struct Calls {
     sleep: SleepWatch,
@@ -75,9 +75,7 @@ impl Calls {
                 "Wait with `.await`. A node cannot cancel a fetch that blocks its thread."
             }
             Check::Release => "Return soon. Nothing else is released meanwhile.",
-            _ => {
-                "Do only what the call asks for, and never wait. A lane would give up on the block."
-            }
+            _ => DEADLY,
         };
         let found = format!("one call of `{}` {how} for over {HANG:?}", call.method);
         Some(Checked::new(call.check(), breach(found, remedy)))
@@ -85,8 +83,7 @@ impl Calls {
 
     pub fn blame_for_panic(&self, text: &str) -> Checked {
         let call = *self.latest();
-        let remedy = "Return `Err` for a fault of the machine, and `RunState::Invalid` for one of the block.";
-        Checked::new(call.check(), breach(format!("`{}` panicked: {text}", call.method), remedy))
+        Checked::new(call.check(), breach(format!("`{}` panicked: {text}", call.method), DEADLY))
     }
 
     fn latest(&self) -> MutexGuard<'_, Call> {

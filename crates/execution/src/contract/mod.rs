@@ -3,11 +3,12 @@
 
 mod calls;
 mod fetching;
+mod lane;
 mod probe;
 mod runs;
 mod timing;
 
-use crate::{Executor, panics::caught};
+use crate::{CpuShare, Executor, Isolated, Meter, Stopwatch, panics::caught};
 use calls::Calls;
 use fetching::Fetching;
 use lattice_protocol::Block;
@@ -15,6 +16,7 @@ use runs::Subject;
 use serde::Serialize;
 use std::{
     io,
+    process::Command,
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
@@ -73,16 +75,36 @@ impl Checked {
 
 /// Runs `block`, whose claimed result it ignores, and the executor's test block. With neither it makes
 /// one up. Checks that a failure leaves no ground for are left out. If the executor hangs, its thread
-/// is left behind.
+/// is left behind. `worker` starts a lane's worker process, if lanes have one.
 pub fn check_contract<E: Executor>(
+    executor: impl Fn() -> E,
+    worker: Option<impl Fn() -> Command + Send + 'static>,
+    block: Option<Block>,
+) -> io::Result<Vec<Checked>> {
+    match worker.map(Isolated::start) {
+        None => watch_checks(
+            Stopwatch::new(executor(), CpuShare::FULL).watching_sleep()?,
+            executor,
+            block,
+        ),
+        Some(Ok(lane)) => watch_checks(lane, executor, block),
+        Some(Err(error)) => {
+            Ok(vec![Checked::new(Check::Calls, breach(error.to_string(), lane::DEADLY))])
+        }
+    }
+}
+
+fn watch_checks<E: Executor>(
+    mut lane: impl Meter + Send + 'static,
     executor: impl Fn() -> E,
     block: Option<Block>,
 ) -> io::Result<Vec<Checked>> {
+    lane.limit_calls(calls::HANG.as_micros() as u64);
     let (calls, executors) = (Arc::new(Calls::start()?), [executor(), executor()]);
     let ((sender, checks), watched) = (mpsc::channel(), calls.clone());
     thread::Builder::new().name("executor".into()).stack_size(STACK_BYTES).spawn(move || {
         let tell = |check, outcome| _ = sender.send(Checked::new(check, outcome));
-        if let Err(text) = caught(|| check_all(executors, block, &calls, tell)) {
+        if let Err(text) = caught(|| check_all(executors, lane, block, &calls, tell)) {
             _ = sender.send(calls.blame_for_panic(&text));
         }
     })?;
@@ -103,6 +125,7 @@ pub fn check_contract<E: Executor>(
 
 fn check_all<E: Executor>(
     [mut executor, another]: [E; 2],
+    mut lane: impl Meter,
     block: Option<Block>,
     calls: &Calls,
     tell: impl Fn(Check, Outcome),
@@ -111,18 +134,19 @@ fn check_all<E: Executor>(
         Ok(fetching) => fetching,
         Err(breach) => return tell(Check::Fetch, Err(breach)),
     };
-    let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut executor, block));
-    let block = block.filter(|_| !matches!(fetched, Some(Err(_))));
+    let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block));
+    let has_data = !matches!(fetched, Some(Err(_)));
     fetched.into_iter().for_each(|outcome| tell(Check::Fetch, outcome));
-    match Subject::all(&mut executor, block, calls) {
-        Ok(subjects) => {
+    match has_data.then(|| Subject::all(&mut executor, &mut lane, block, calls)) {
+        Some(Ok(subjects)) => {
             tell(Check::Results, runs::check_results(&subjects));
             tell(Check::Calls, runs::check_calls(&subjects));
             tell(Check::Timing, timing::check(another, &subjects[0].block, calls));
+            tell(Check::Probe, probe::check(&mut executor, calls));
         }
-        Err(breach) => tell(Check::Results, Err(breach)),
+        Some(Err(breach)) => tell(Check::Calls, Err(breach)),
+        None => {}
     }
-    tell(Check::Probe, probe::check(&mut executor, calls));
     if let Some(outcome) = fetching.and_then(Fetching::check_release) {
         tell(Check::Release, outcome);
     }

@@ -1,5 +1,5 @@
 //! Whether the probe does the same work at each call. A shared host changes speed too, by up to two
-//! times, but it seldom does so from one call to the next.
+//! times, but not at every call.
 
 use super::{Outcome, breach, calls::Calls};
 use crate::Executor;
@@ -7,10 +7,10 @@ use std::{ops::RangeInclusive, time::Duration};
 
 const TIME: Duration = Duration::from_millis(500);
 const MOST_CALLS: usize = 20_000;
-const FEWEST_CALLS: usize = 8;
+const STRETCH: usize = 32;
 /// A shorter call is lost in the clock's own cost, and a longer one takes much of a lane's time.
 const LENGTHS: RangeInclusive<Duration> = Duration::from_micros(10)..=Duration::from_millis(1);
-/// For the upper quartile of the ratios between calls in a row.
+/// In the calmest stretches of calls. The host's noise comes and goes, and the probe's own stays.
 const MOST_JITTER: f64 = 1.3;
 /// Between the quickest and the slowest tenth of all calls.
 const MOST_DRIFT: f64 = 4.0;
@@ -18,16 +18,15 @@ const UNSTEADY: &str = "Do exactly the same work at each call, on the same data,
 
 pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
     let (mut times, mut spent) = (Vec::new(), Duration::ZERO);
-    while times.len() < FEWEST_CALLS || (spent < TIME && times.len() < MOST_CALLS) {
+    while times.len() < STRETCH || (spent < TIME && times.len() < MOST_CALLS) {
         let ((), call) = calls.make("probe", || executor.probe());
         times.push(call.computing);
         spent += call.whole();
     }
-    let ratio = |pair: &[Duration]| pair[0].max(pair[1]).div_duration_f64(pair[0].min(pair[1]));
-    let mut ratios = Vec::from_iter(times.windows(2).map(ratio));
-    ratios.sort_by(f64::total_cmp);
+    let mut jitters = Vec::from_iter(times.chunks_exact(STRETCH).map(jitter));
+    jitters.sort_by(f64::total_cmp);
+    let jitter = jitters[jitters.len() / 20];
     times.sort();
-    let jitter = ratios[ratios.len() * 3 / 4];
     let [low, median, high] = [1, 5, 9].map(|tenths| times[times.len() * tenths / 10]);
     let found = format!(
         "a call takes {median:.1?}, and one in four differs from the last by {:.0}% or more",
@@ -43,4 +42,12 @@ pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
     } else {
         Ok(found)
     }
+}
+
+/// The upper quartile of the ratios between calls in a row.
+fn jitter(times: &[Duration]) -> f64 {
+    let ratio = |pair: &[Duration]| pair[0].max(pair[1]).div_duration_f64(pair[0].min(pair[1]));
+    let mut ratios = Vec::from_iter(times.windows(2).map(ratio));
+    ratios.sort_by(f64::total_cmp);
+    ratios[ratios.len() * 3 / 4]
 }

@@ -3,17 +3,20 @@
 use super::{
     Breach, Outcome, breach,
     calls::{Calls, Spent},
+    lane,
 };
-use crate::{Executor, LocalError, RunState};
+use crate::{Executor, LocalError, Meter, RunState};
 use lattice_protocol::{Block, Digest};
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 const LONGEST_UNIT: Duration = Duration::from_millis(1);
 /// A lane promises to turn to a more urgent block within this time.
 const LONGEST_OTHER_CALL: Duration = Duration::from_millis(200);
 /// No lane runs a block further, with the default rules.
-const LONGEST_RUN: Duration = Duration::from_secs(12);
-const MADE_UP_RUN: Duration = Duration::from_millis(40);
+pub const LONGEST_RUN: Duration = Duration::from_secs(12);
+/// No noise explains such a call, and further runs would only make the user wait.
+const FAR_TOO_LONG: Duration = Duration::from_secs(1);
+pub const TOO_LONG: &str = "Check a block of about a second or less, and let no call wait.";
 
 /// The units of a run's n-th call, given about how many the whole run takes.
 type Cut = fn(u64, u64) -> u64;
@@ -32,11 +35,26 @@ pub struct Subject {
     lengths: Lengths,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Lengths {
-    dearest_unit: Duration,
-    /// With its method.
-    longest_other: (Duration, &'static str),
+/// By method, the time of each call in turn. For `advance` it is that of one unit.
+#[derive(Default)]
+struct Lengths(BTreeMap<&'static str, Vec<Duration>>);
+
+impl Lengths {
+    fn note(&mut self, method: &'static str, time: Duration) {
+        self.0.entry(method).or_default().push(time);
+    }
+
+    fn least(mut self, other: Self) -> Self {
+        for (method, others) in other.0 {
+            let pairs = self.0.entry(method).or_default().iter_mut().zip(others);
+            pairs.for_each(|(time, other)| *time = other.min(*time));
+        }
+        self
+    }
+
+    fn all(&self) -> impl Iterator<Item = (Duration, &'static str)> {
+        self.0.iter().flat_map(|(&method, times)| times.iter().map(move |&time| (time, method)))
+    }
 }
 
 struct Trial<'a, E: Executor> {
@@ -57,7 +75,8 @@ impl<'a, E: Executor> Trial<'a, E> {
     fn begin(executor: &mut E, block: &Block, calls: &'a Calls) -> Result<Self, Breach> {
         let (run, spent) = calls.make("begin", || executor.begin(block));
         let run = run.map_err(|error| failed("begin", error))?;
-        let lengths = Lengths { longest_other: (spent.computing, "begin"), ..Lengths::default() };
+        let mut lengths = Lengths::default();
+        lengths.note("begin", spent.computing);
         let mut trial = Self { calls, run, units_left: block.units, advances: 0, spent, lengths };
         while executor.state(&trial.run) == RunState::Running
             && !trial.call("load", None, |run| executor.load(run))?
@@ -72,18 +91,14 @@ impl<'a, E: Executor> Trial<'a, E> {
         call: impl FnOnce(&mut E::Run) -> Result<T, LocalError>,
     ) -> Result<T, Breach> {
         let (done, spent) = self.calls.make(method, || call(&mut self.run));
-        let Lengths { dearest_unit, longest_other } = &mut self.lengths;
-        match units {
-            Some(units) => *dearest_unit = spent.computing.div_f64(units as f64).max(*dearest_unit),
-            None => *longest_other = (spent.computing, method).max(*longest_other),
-        }
+        self.lengths.note(method, spent.computing.div_f64(units.unwrap_or(1) as f64));
         self.spent.add(spent);
         if self.spent.whole() > LONGEST_RUN {
             let Spent { computing, asleep } = self.spent;
             let found = format!(
                 "a run was still in `{method}` after {computing:.1?} of work and {asleep:.1?} of sleep"
             );
-            return breach(found, "Check a block of about a second or less, and let no call wait.");
+            return breach(found, TOO_LONG);
         }
         done.map_err(|error| failed(method, error))
     }
@@ -99,9 +114,9 @@ impl<'a, E: Executor> Trial<'a, E> {
     }
 
     /// In calls that grow with the run, since nothing is known of the units' cost. Returns those done.
-    fn explore(&mut self, executor: &mut E, time: Duration) -> Result<u64, Breach> {
+    fn explore(&mut self, executor: &mut E) -> Result<u64, Breach> {
         let units = self.units_left;
-        while self.spent.whole() < time && self.advance(executor, (units - self.units_left) / 4)? {}
+        while self.advance(executor, (units - self.units_left) / 4)? {}
         Ok(units - self.units_left)
     }
 
@@ -124,25 +139,22 @@ impl Subject {
     /// There is at least one, and the given block comes first.
     pub fn all<E: Executor>(
         executor: &mut E,
+        lane: &mut impl Meter,
         given: Option<Block>,
         calls: &Calls,
     ) -> Result<Vec<Self>, Breach> {
-        let mut all = Vec::new();
-        if let Some(block) = given {
-            all.push(Self::run("the given block", executor, block, calls)?);
-        }
-        if let Some(block) = calls.make("test_block", || executor.test_block()).0 {
-            let mut subject = Self::run("the test block", executor, block, calls)?;
-            subject.results.push(("by its own claim", Some(block.result)));
-            all.push(subject);
-        }
-        if all.is_empty() {
-            let (salt, result) = Default::default();
-            let endless = Block { shard: 0, slot: 0, units: u64::MAX, salt, result };
-            let units = Trial::begin(executor, &endless, calls)?.explore(executor, MADE_UP_RUN)?;
-            all.push(Self::run("a made-up block", executor, Block { units, ..endless }, calls)?);
-        }
-        Ok(all)
+        let test = lane.test_block();
+        let made_up = given.or(test).is_none().then(|| lane::made_up_block(lane)).transpose()?;
+        let blocks =
+            [("the given block", given), ("the test block", test), ("a made-up block", made_up)];
+        let run = |(name, block)| {
+            let lanes = ("on a lane, which has another executor", lane::result(lane, &block)?);
+            let claim = (Some(block) == test).then_some(("by its own claim", Some(block.result)));
+            let mut subject = Self::run(name, executor, block, calls)?;
+            subject.results.extend([lanes].into_iter().chain(claim));
+            Ok(subject)
+        };
+        blocks.into_iter().filter_map(|(name, block)| Some((name, block?))).map(run).collect()
     }
 
     fn run<E: Executor>(
@@ -153,8 +165,10 @@ impl Subject {
     ) -> Result<Self, Breach> {
         let begin = |executor: &mut E| Trial::begin(executor, &block, calls);
         let mut first = begin(executor)?;
-        let units = first.explore(executor, Duration::MAX)?;
-        let mut results = vec![("in growing calls", first.finish(executor, COARSELY, units)?.0)];
+        let units = first.explore(executor)?;
+        let (result, lengths) = first.finish(executor, COARSELY, units)?;
+        judge_calls(lengths.all().filter(|&(time, _)| time > FAR_TOO_LONG))?;
+        let mut results = vec![("in growing calls", result)];
         let mut timed = Vec::new();
         for _ in 0..TIMED_RUNS {
             let (result, lengths) = begin(executor)?.finish(executor, SINGLY, units)?;
@@ -175,10 +189,7 @@ impl Subject {
                 trial.finish(executor, COARSELY, units)?.0,
             ));
         }
-        let lengths = timed.into_iter().reduce(|one, other| Lengths {
-            dearest_unit: one.dearest_unit.min(other.dearest_unit),
-            longest_other: one.longest_other.min(other.longest_other),
-        });
+        let lengths = timed.into_iter().reduce(Lengths::least);
         Ok(Self { block, name, results, lengths: lengths.expect("some runs are timed") })
     }
 }
@@ -192,7 +203,7 @@ pub fn check_results(subjects: &[Subject]) -> Outcome {
             None => Ok(format!("{name} {} however it is cut", said(first))),
             Some(&(way, other)) => breach(
                 format!("{name} {} {first_way}, but {} {way}", said(first), said(other)),
-                "Keep all of a run's state in its `Run`, let nothing depend on the size of a call, a clock or chance, and keep the test block's claim up to date.",
+                "Keep all of a run's state in its `Run`, let nothing depend on the size of a call, the process, a clock or chance, and keep the test block's claim up to date.",
             ),
         }
     };
@@ -200,9 +211,13 @@ pub fn check_results(subjects: &[Subject]) -> Outcome {
 }
 
 pub fn check_calls(subjects: &[Subject]) -> Outcome {
-    let unit = subjects.iter().map(|it| it.lengths.dearest_unit).max().unwrap_or_default();
-    let (time, method) =
-        subjects.iter().map(|it| it.lengths.longest_other).max().unwrap_or_default();
+    judge_calls(subjects.iter().flat_map(|subject| subject.lengths.all()))
+}
+
+fn judge_calls(calls: impl Iterator<Item = (Duration, &'static str)>) -> Outcome {
+    let (units, others): (Vec<_>, _) = calls.partition(|&(_, method)| method == "advance");
+    let [(unit, _), (time, method)] =
+        [units, others].map(|it| it.into_iter().max().unwrap_or_default());
     if unit > LONGEST_UNIT {
         let found = format!("one unit took {unit:.1?}, and may take {LONGEST_UNIT:?} at most");
         return breach(

@@ -103,6 +103,10 @@ impl Meter for Isolated {
         self.supervisor().holds_memory()
     }
 
+    fn last_death(&self) -> Option<String> {
+        self.supervisor().last_death.as_ref().map(ToString::to_string)
+    }
+
     fn begin(&mut self, block: &Block) -> Result<IsolatedRun, LocalError> {
         let ticket = self.supervisor().begin(block)?;
         Ok(IsolatedRun { meter: self.clone(), ticket })

@@ -46,6 +46,7 @@ pub struct Supervisor {
     idle_bytes: u64,
     suspects: Suspects,
     deaths: u64,
+    pub last_death: Option<Death>,
     last_crash: Option<(Crash, Instant)>,
     /// The CPU time of the workers that have ended.
     past_cpu_ns: u64,
@@ -65,6 +66,7 @@ impl Supervisor {
             idle_bytes: 0,
             suspects: Suspects::default(),
             deaths: 0,
+            last_death: None,
             last_crash: None,
             past_cpu_ns: 0,
         };
@@ -200,6 +202,7 @@ impl Supervisor {
     fn bury(&mut self, death: &Death, under: Option<Ticket>) -> LocalError {
         self.past_cpu_ns += self.worker.take().map_or(0, |worker| worker.cpu_ns);
         (self.deaths, self.served) = (self.deaths + 1, None);
+        self.last_death = Some(death.clone());
         let lost = std::mem::take(&mut self.runs);
         let (cause, detail) = (death.cause, death.detail.as_str());
         // Without its test block a lane could find no block invalid, so nothing bans that.
