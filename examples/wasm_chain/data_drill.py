@@ -211,7 +211,7 @@ def contract(network: Network) -> Iterator[str]:
         made = network.make(shard, 3000).made
         flags = [f"--{key}={made[key]}" for key in ("shard", "units", "salt")]
         command = [f"{network.bin}/wasm-chain", "check-executor", "--json", *flags]
-        done = subprocess.run(command, cwd=network.homes[0], stdout=subprocess.PIPE)
+        done = subprocess.run(command, check=False, cwd=network.homes[0], stdout=subprocess.PIPE)
         checks = json.loads(done.stdout)["checks"]
         if [check["check"] for check in checks if not check["passed"]] != expected:
             yield f"expected {expected} to fail, but got {checks}"
