@@ -120,3 +120,12 @@ export async function assertFitsAPhone(page) {
   );
   assert.deepEqual(misfits, [], page.url());
 }
+
+/**
+ * @param {import("playwright-core").Page} page
+ * @param {string} text
+ */
+export async function search(page, text) {
+  await page.getByRole("searchbox").fill(text);
+  await Promise.all([page.waitForEvent("load"), page.keyboard.press("Enter")]);
+}

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { test } from "node:test";
-import { assertFitsAPhone, eventually, openTab } from "./harness.js";
+import { assertFitsAPhone, eventually, openTab, search } from "./harness.js";
 import { getJson, startNetwork } from "./network.js";
 
 const { members, node } = await startNetwork("tests/browser/operator.toml");
@@ -22,15 +22,6 @@ const dispute = () =>
 async function refreshes(page, count) {
   // The request after them shows that the last has been applied.
   for (let seen = 0; seen <= count; seen++) await page.waitForRequest(page.url());
-}
-
-/**
- * @param {import("playwright-core").Page} page
- * @param {string} text
- */
-async function search(page, text) {
-  await page.getByRole("searchbox").fill(text);
-  await Promise.all([page.waitForEvent("load"), page.keyboard.press("Enter")]);
 }
 
 test("the Validators page follows a slash, and its legend has the API's counts", async (t) => {
@@ -83,8 +74,8 @@ test("focus and scrolling survive refreshes, even if the link leaves its list", 
   const { page } = await openTab(t, node);
   await page.setViewportSize({ width: 390, height: 400 });
   await page.goto(node);
-  await page.locator("#shards .shard").first().locator("a").nth(11).waitFor();
-  await page.getByRole("link", { name: "All disputes" }).focus();
+  await page.locator("#shards .shard").first().locator(".slot").nth(11).waitFor();
+  await page.locator("#shards .number").first().focus();
   await page.keyboard.press("Tab");
   const focused = page.locator("#shards a:focus");
   const path = await focused.getAttribute("href");
@@ -110,7 +101,7 @@ test("every page fits a phone", async (t) => {
 
 test("a mistyped address or search gets a page, and a program still gets JSON", async (t) => {
   const { page, problems } = await openTab(t, node);
-  for (const path of ["validatrs", "blocks/0/x", "blocks/9/1", "validators/30", "history?before=x"]) {
+  for (const path of ["validatrs", "blocks/0/x", "blocks/9/1", "shards/2", "shards?from=x", "validators/30", "history?before=x"]) {
     assert.equal((await page.goto(`${node}/${path}`))?.status(), 404, path);
     assert.match(await page.locator("#missing").innerText(), /There is no/);
   }

@@ -4,8 +4,8 @@ use crate::{
     limits::HEAD_BYTES,
     wire::{
         AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
-        PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, Status, ValidatorDetail,
-        ValidatorList, VerdictPage, VerdictSummary,
+        PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, ShardDetail, ShardList,
+        Status, ValidatorDetail, ValidatorList, VerdictPage, VerdictSummary,
     },
 };
 use eventsource_stream::{EventStreamError, Eventsource};
@@ -325,6 +325,15 @@ impl Client {
     /// Given once the node has all that was final anywhere when it was asked.
     pub async fn current_progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
         json(self.get(&format!("/v1/blocks/{shard}/{slot}?current=true"))).await
+    }
+
+    /// Ranked by wait.
+    pub async fn shards(&self) -> Result<ShardList, ClientError> {
+        json(self.get("/v1/shards")).await
+    }
+
+    pub async fn shard(&self, shard: u16) -> Result<ShardDetail, ClientError> {
+        json(self.get(&format!("/v1/shards/{shard}"))).await
     }
 
     pub async fn alarms(&self) -> Result<AlarmList, ClientError> {

@@ -13,7 +13,7 @@ use lattice_protocol::{
     Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Signed, Statement,
     Tenure, ValidatorId, Verdict, era_of, is_signed_by,
 };
-use lattice_store::{Archive, ProvedPage, StoreError, StoredSuccession};
+use lattice_store::{Archive, Latest, ProvedPage, StoreError, StoredSuccession};
 use serde::Serialize;
 use std::{
     ops::{Deref, Range, RangeInclusive},
@@ -162,13 +162,36 @@ impl Proved {
         Err(ErrorCode::NotFound.because(format!("there is no shard {shard}")))
     }
 
+    /// As of [`Self::header`] on a validator. A follower may know of new shards a height sooner.
+    pub(crate) fn shard_count(&self) -> u16 {
+        self.any_ledger().map_or(self.succession.current().rules(), Ledger::rules).shards
+    }
+
+    pub(crate) fn any_ledger(&self) -> Option<&Ledger> {
+        self.ledger.as_deref()
+    }
+
+    /// The shard's last `most` verdicts `among` these, newest first. With them comes false if there
+    /// may be older ones that belong there, and cannot be found yet.
+    pub fn latest_of_shard<T: From<Verdict>>(
+        &self,
+        shard: u16,
+        among: Range<u64>,
+        most: usize,
+    ) -> Result<(Vec<T>, bool), ErrorBody> {
+        let among = among.start..among.end.min(self.verdict_count());
+        let Latest { sequences, is_complete } = self.archive.latest_of_shard(shard, among, most)?;
+        let verdicts = sequences.into_iter().map(|sequence| self.verdict(sequence).map(T::from));
+        Ok((verdicts.collect::<Result<_, _>>()?, is_complete))
+    }
+
     /// `None` until a height is final.
     pub fn finality(&self) -> Option<&Finality> {
         self.finality.as_ref()
     }
 
     pub(crate) fn tip(&self) -> Tip {
-        Tip::new(&self.header(), self.ledger.as_deref())
+        Tip::new(&self.header(), self.any_ledger())
     }
 
     /// Verdicts from `from`, in the tree of `size`, which is at most [`Self::verdict_count`].

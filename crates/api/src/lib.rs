@@ -13,7 +13,7 @@ mod hearing;
 mod history;
 pub mod limits;
 mod margin;
-mod metrics;
+pub mod metrics;
 mod overload;
 mod pauses;
 mod producer_keys;
@@ -21,6 +21,7 @@ mod progress;
 mod recent;
 mod routes;
 mod server;
+mod shards;
 mod source;
 mod state;
 mod ticker;
@@ -30,12 +31,12 @@ pub use disputes::{DisputeQuery, Found};
 pub use hearing::hear_followers;
 pub use history::{History, Proved};
 pub use lattice_node::Attendance;
-pub use recent::{Recent, VERDICTS_PER_SHARD};
 pub use routes::{
     CurrentQuery, closed_progress, closed_receipt,
     extract::{NoKeys, Path, Query, Submission},
     no_such_path, openapi, proved_router, router,
 };
 pub use server::{Lease, Leases, Peer, serve, serve_within};
-pub use source::Source;
+pub use shards::{Outline, Shards, Window};
+pub use source::{Desk, Source};
 pub use state::Api;

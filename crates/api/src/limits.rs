@@ -16,7 +16,7 @@ pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a scrape waits for the size of the data folder, which a hung network volume never gives.
+/// How long a scrape waits for what it reads from the data folder. A hung network volume never answers.
 pub const MEASURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
@@ -89,3 +89,5 @@ pub const SEARCH_TIME: Duration = Duration::from_millis(150);
 pub const LATEST_PENALTIES: usize = 20;
 /// How many of those who have held a seat are served. The handovers name all of them.
 pub const LATEST_HOLDERS: usize = 100;
+/// How many of a shard's verdicts its figures cover.
+pub const LATEST_OF_SHARD: usize = 12;

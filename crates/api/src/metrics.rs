@@ -1,22 +1,23 @@
 //! Prometheus metrics. `docs/monitoring.md` lists them.
 
+mod scrape;
+
+pub use scrape::{Reading, Scrape};
+
 use crate::wire::{Status, ValidatorEntry, word};
 use lattice_execution::Fault;
 use lattice_ledger::{AlarmKind, Effects};
 use lattice_node::Wait;
 use lattice_protocol::{Decision, PROTOCOL_VERSION, ValidatorId};
 use prometheus::{
-    Counter, Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry,
-    TextEncoder, core::Collector,
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, core::Collector,
 };
-
-pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
 
 const WAIT_BUCKETS_S: [f64; 12] = [1., 2., 3., 4., 6., 8., 12., 16., 20., 30., 45., 60.];
 const EXECUTION_BUCKETS_S: [f64; 8] = [0.1, 0.25, 0.5, 1., 2.5, 5., 12., 30.];
 
 /// What is counted as heights become final. The rest is read when it is asked for.
-pub struct Totals {
+pub(crate) struct Totals {
     registry: Registry,
     disputes: IntCounter,
     verdicts: IntCounterVec,
@@ -114,9 +115,6 @@ impl Totals {
     }
 }
 
-/// Name, help and value. A name that ends in `_total` is a counter's, and no value leaves it out.
-type Reading = (&'static str, &'static str, Option<f64>);
-
 #[rustfmt::skip]
 fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> Vec<Reading> {
     let Status { rules, node, lane, process, .. } = status;
@@ -187,23 +185,17 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
     ]
 }
 
-pub fn encode(
+pub(crate) fn of_validator(
     totals: &Totals,
     status: &Status,
     validators: &[ValidatorEntry],
     data_bytes: Option<u64>,
-) -> String {
-    let (now, own) = (Registry::new(), &ValidatorEntry::among(validators, status.validator));
-    for (name, help, value) in readings(status, own, data_bytes) {
-        match value {
-            Some(value) if name.ends_with("_total") => {
-                register(&now, Counter::new(name, help)).inc_by(value);
-            }
-            Some(value) => register(&now, Gauge::new(name, help)).set(value),
-            None => {}
-        }
-    }
-    let by_flag = |name, help| register(&now, GaugeVec::new(Opts::new(name, help), &["flag"]));
+) -> Scrape {
+    let own = &ValidatorEntry::among(validators, status.validator);
+    let vacant = validators.iter().filter(|it| it.vacant).count() as f64;
+    let vacant = ("lattice_vacant_seats", "Seats that have no operator.", Some(vacant));
+    let mut scrape = Scrape::of(readings(status, own, data_bytes).into_iter().chain([vacant]));
+    let by_flag = |name, help| scrape.gauges(name, help, &["flag"]);
     let own_flags = by_flag("lattice_own_flag", "1 if this validator has the flag.");
     let flagged = by_flag("lattice_flagged_validators", "Validators that have the flag.");
     for (flag, is_set) in own.flag_states().into_iter().filter(|_| status.ready) {
@@ -215,16 +207,13 @@ pub fn encode(
     {
         flagged.with_label_values(&[flag]).inc();
     }
-    let vacant = Gauge::new("lattice_vacant_seats", "Seats that have no operator.");
-    register(&now, vacant).set(validators.iter().filter(|it| it.vacant).count() as f64);
-    let faults = Opts::new("lattice_lane_fault", "1 if the lane has this fault.");
-    let faults = register(&now, GaugeVec::new(faults, &["cause"]));
+    let faults = scrape.gauges("lattice_lane_fault", "1 if the lane has this fault.", &["cause"]);
     for fault in Fault::ALL {
         faults.with_label_values(&[&word(&fault)]).set((status.lane.fault == Some(fault)).into());
     }
-    let build = Opts::new("lattice_build_info", "Always 1; the labels name the build.");
-    let build = register(&now, GaugeVec::new(build, &["version", "protocol"]));
+    let help = "Always 1; the labels name the build.";
+    let build = scrape.gauges("lattice_build_info", help, &["version", "protocol"]);
     build.with_label_values(&[&status.version, &PROTOCOL_VERSION.to_string()]).set(1.0);
-    let families = [totals.registry.gather(), now.gather()].concat();
-    TextEncoder::new().encode_to_string(&families).expect("gathered families are not empty")
+    scrape.families.extend(totals.registry.gather());
+    scrape
 }

@@ -4,19 +4,18 @@ use crate::{
     limits::PAGE_REPORTS,
     margin::Margins,
     progress::Trace,
-    wire::{CountedReading, CountedReport, ReportPage, VerdictSummary},
+    wire::{CountedReading, CountedReport, ReportPage},
 };
 use lattice_ledger::Effects;
 use lattice_protocol::{BlockReading, BlockRef, Evidence};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 /// Of reports and of readings, 512 KiB each: a minute of 40 shards, or 18 disputes among 900 validators.
 const REPORTS: usize = 16_384;
 /// Five minutes of 40 shards.
 const TRACES: usize = 2048;
-pub const VERDICTS_PER_SHARD: usize = 12;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Recent {
     height: u64,
     /// Every report after this height is held.
@@ -24,7 +23,6 @@ pub struct Recent {
     reports: VecDeque<CountedReport>,
     readings: VecDeque<CountedReading>,
     pub(crate) margins: Margins,
-    by_shard: BTreeMap<u16, VecDeque<VerdictSummary>>,
     traces: VecDeque<(BlockRef, Trace)>,
 }
 
@@ -82,10 +80,6 @@ impl Recent {
                 self.complete_after = self.complete_after.max(dropped.height);
             }
         }
-        for verdict in &effects.verdicts {
-            let shard = self.by_shard.entry(verdict.shard).or_default();
-            push_bounded(shard, verdict.into(), VERDICTS_PER_SHARD);
-        }
     }
 
     pub(crate) fn keep_trace(&mut self, block: BlockRef, trace: Trace) {
@@ -94,11 +88,6 @@ impl Recent {
 
     pub(crate) fn trace(&self, block: BlockRef) -> Option<Trace> {
         self.traces.iter().find(|(traced, _)| *traced == block).map(|(_, trace)| trace.clone())
-    }
-
-    /// Oldest first.
-    pub fn verdicts_of(&self, shard: u16) -> impl Iterator<Item = &VerdictSummary> {
-        self.by_shard.get(&shard).into_iter().flatten()
     }
 
     pub fn reports_after(&self, after: u64) -> ReportPage {

@@ -3,10 +3,11 @@
 
 use crate::{
     history::Proved,
-    limits::Capacity,
-    server::{Admission, Leases, Peer, Weight},
+    limits::{Capacity, MEASURE_TIMEOUT},
+    server::{Admission, BulkReader, Leases, Peer, Weight},
+    shards::Shards,
     ticker::Ticker,
-    wire::ErrorBody,
+    wire::{ErrorBody, ShardEntry},
 };
 use futures::{future::BoxFuture, stream::BoxStream};
 use lattice_protocol::{StakeProof, WorkProof};
@@ -44,8 +45,8 @@ pub trait Source: Send + Sync {
 /// A [`Source`], and the limits under which its clients read it.
 #[derive(Clone)]
 pub struct Desk {
-    pub source: Arc<dyn Source>,
-    pub shares: Arc<Shares>,
+    pub(crate) source: Arc<dyn Source>,
+    pub(crate) shares: Arc<Shares>,
 }
 
 /// What all clients of one server share.
@@ -53,6 +54,9 @@ pub struct Shares {
     pub admission: Arc<Admission>,
     pub event_streams: Leases,
     pub ticker: Ticker,
+    pub shards: Shards,
+    /// Reads the disk for scrapes, where a hang holds up nothing else.
+    measurer: BulkReader,
 }
 
 impl Shares {
@@ -61,13 +65,15 @@ impl Shares {
             admission: Arc::new(Admission::new(capacity)),
             event_streams: Leases::new(capacity.event_streams),
             ticker: Ticker::default(),
+            shards: Shards::default(),
+            measurer: BulkReader::default(),
         })
     }
 }
 
 impl Desk {
     /// For a request that first waits for a height, and only then knows how much it has to read.
-    pub async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         &self,
         peer: Peer,
         weight: Weight,
@@ -75,5 +81,20 @@ impl Desk {
     ) -> T {
         let turn = self.shares.admission.turn(peer, weight).await;
         self.shares.admission.perform(turn, weight, async { read() }).await
+    }
+
+    /// `None` if the disk takes too long for a scrape.
+    pub(crate) async fn measure<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        tokio::time::timeout(MEASURE_TIMEOUT, self.shares.measurer.run(read)).await.ok()?
+    }
+
+    /// For a scrape. There are none while the source is catching up.
+    pub async fn measure_shards(&self) -> Vec<ShardEntry> {
+        let (history, shares) = (self.source.serving(&|_| false), self.shares.clone());
+        let list = self.measure(move || Some(shares.shards.list(&history.ok()?).shards));
+        list.await.unwrap_or_default()
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     producer_keys::ProducerKeys,
     progress::{self, Trace},
     recent::Recent,
-    server::BulkReader,
+    shards::Shards,
     source::{Desk, Shares, Source},
     wire::{
         ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
@@ -39,8 +39,6 @@ pub type Api = Arc<Shared>;
 pub struct Shared {
     pub node: Handle,
     shares: Arc<Shares>,
-    /// Measures the data folder, where a hang holds up nothing else.
-    pub(crate) measurer: BulkReader,
     pub(crate) totals: Totals,
     lane: Arc<LaneStats>,
     dropped_log_lines: fn() -> u64,
@@ -67,7 +65,6 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         pauses: Mutex::new(pauses),
         node,
         shares: Shares::new(limits::VALIDATOR),
-        measurer: BulkReader::default(),
         totals: Totals::default(),
         lane,
         dropped_log_lines,
@@ -148,7 +145,11 @@ impl Shared {
         self.node.settled().ledger.rules().clone()
     }
 
-    pub fn recent(&self) -> MutexGuard<'_, Recent> {
+    pub fn shards(&self) -> &Shards {
+        &self.shares.shards
+    }
+
+    pub(crate) fn recent(&self) -> MutexGuard<'_, Recent> {
         lock(&self.recent)
     }
 

@@ -210,6 +210,48 @@ async fn a_search_finds_a_block_by_its_digest() {
     assert_says(&page, &["No block in the log has"], &[]);
 }
 
+#[tokio::test]
+async fn a_shards_page_has_only_its_own_verdicts_open_blocks_and_alarms() {
+    let network = Network::ready().await;
+    let refused = network.refuse(3).await;
+    network.open(4).await;
+    let verdict = network.verdict(0, refused).await.verdict;
+    let wait_us = verdict.closed_us - verdict.logged_us;
+    let wait = format!("Longest wait|{}|", lattice_pages::view::duration(wait_us));
+    let own = ["0/3|", "0/4|", "bad-producer", "1 alarm", "1 of 1", &wait];
+    assert_says(&network.page("/search?q=shard 0").await, &own, &[]);
+    assert_says(&network.page("/shards/1").await, &["Shard 1", "0 of 0"], &own);
+
+    let detail = network.client(0).shard(0).await.unwrap();
+    assert_eq!(
+        (detail.entry.longest_wait_us, detail.verdicts),
+        (Some(wait_us), vec![(&verdict).into()])
+    );
+    assert_eq!(
+        (detail.blocks.unwrap()[0].slot, detail.alarms.unwrap()[0].kind),
+        (4, AlarmKind::BadProducer)
+    );
+    let series = ["open_blocks", "recent_alarms", "recent_rejections"].map(|name| {
+        format!("\nlattice_shard_{name}{{shard=\"0\"}} 1\nlattice_shard_{name}{{shard=\"1\"}} 0\n")
+    });
+    assert_says(&network.html("/metrics").await, &series.each_ref().map(String::as_str), &[]);
+    assert_eq!(network.ask("GET", "/v1/shards/2", "").await.0, 404);
+}
+
+#[tokio::test]
+async fn the_grid_has_the_verdicts_from_before_its_server_started() {
+    let network = Network::ready().await;
+    network.refuse(3).await;
+    let node = network.members[0].handle.clone();
+    let router = lattice_api::router(node, <_>::default(), || 0, lattice_pages::routes());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(lattice_api::serve(listener, router));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let page = http.get(url).send().await.unwrap().text().await.unwrap();
+    assert_says(&page, &["0/3: rejected"], &[]);
+}
+
 impl Network {
     /// Returns once it is in force. A newcomer arrives, and never starts a node.
     async fn enact(&self, serial: u32, change: Change) {

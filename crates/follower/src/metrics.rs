@@ -2,9 +2,9 @@
 
 use lattice_api::{
     following::UpstreamState,
+    metrics::Scrape,
     wire::{Status, word},
 };
-use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 
 #[rustfmt::skip]
 fn readings(status: &Status) -> [(&'static str, &'static str, f64); 13] {
@@ -26,31 +26,23 @@ fn readings(status: &Status) -> [(&'static str, &'static str, f64); 13] {
     ]
 }
 
-pub fn encode(status: &Status) -> prometheus::Result<String> {
-    let registry = Registry::new();
-    let gauge = |name, help, labels: &[&str]| {
-        let gauge = GaugeVec::new(Opts::new(name, help), labels)?;
-        registry.register(Box::new(gauge.clone())).map(|()| gauge)
-    };
-    let counter = |name, help, labels: &[&str]| {
-        let counter = CounterVec::new(Opts::new(name, help), labels)?;
-        registry.register(Box::new(counter.clone())).map(|()| counter)
-    };
-    for (name, help, value) in readings(status) {
-        match name.ends_with("_total") {
-            true => counter(name, help, &[])?.with_label_values::<&str>(&[]).inc_by(value),
-            false => gauge(name, help, &[])?.with_label_values::<&str>(&[]).set(value),
-        }
-    }
-    let states =
-        gauge("lattice_upstream_state", "1 for each upstream's state.", &["upstream", "state"])?;
-    let heights =
-        gauge("lattice_upstream_height", "The last height that it has shown.", &["upstream"])?;
-    let lies = counter(
+pub fn of_follower(status: &Status) -> Scrape {
+    let scrape = Scrape::of(readings(status).map(|(name, help, value)| (name, help, Some(value))));
+    let states = scrape.gauges(
+        "lattice_upstream_state",
+        "1 for each upstream's state.",
+        &["upstream", "state"],
+    );
+    let heights = scrape.gauges(
+        "lattice_upstream_height",
+        "The last height that it has shown.",
+        &["upstream"],
+    );
+    let lies = scrape.counters(
         "lattice_upstream_lies_total",
         "Its answers that no honest node would send.",
         &["upstream"],
-    )?;
+    );
     for (index, upstream) in status.upstreams.iter().enumerate() {
         let index = index.to_string();
         for state in UpstreamState::ALL {
@@ -61,5 +53,5 @@ pub fn encode(status: &Status) -> prometheus::Result<String> {
         heights.with_label_values(&[&index]).set(upstream.height as f64);
         lies.with_label_values(&[&index]).inc_by(upstream.lies as f64);
     }
-    TextEncoder::new().encode_to_string(&registry.gather())
+    scrape
 }

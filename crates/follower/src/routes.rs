@@ -7,15 +7,15 @@ use crate::{
     upstream::Failure,
 };
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::State,
-    http::{StatusCode, Uri, header::CONTENT_TYPE},
-    response::IntoResponse,
+    http::{StatusCode, Uri},
     routing::{MethodRouter, get, post},
 };
 use lattice_api::{
-    CurrentQuery, NoKeys, Path, Query, Source, Submission, closed_progress, closed_receipt,
+    CurrentQuery, Desk, NoKeys, Path, Query, Source, Submission, closed_progress, closed_receipt,
     limits::{self, Allowance, BODY_BYTES, Capacity, MOTION_BYTES},
+    metrics::Scrape,
     no_such_path, proved_router,
     wire::{
         ErrorBody, ErrorCode, HealthReport, Outcome, PetitionReceipt, Progress, Receipt, Status,
@@ -164,7 +164,11 @@ async fn get_health(State(follower): Shared, _: Query<NoKeys>) -> HealthReport {
     follower.status().into()
 }
 
-async fn get_metrics(State(follower): Shared, _: Query<NoKeys>) -> impl IntoResponse {
-    let text = metrics::encode(&follower.status()).expect("the names are valid and distinct");
-    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
+async fn get_metrics(
+    State(follower): Shared,
+    Extension(desk): Extension<Desk>,
+    _: Query<NoKeys>,
+) -> Scrape {
+    let shards = desk.measure_shards().await;
+    metrics::of_follower(&follower.status()).with_shards(&shards)
 }

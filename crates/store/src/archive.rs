@@ -12,6 +12,7 @@ mod scrub;
 mod tree;
 mod verdicts;
 
+pub use flushed::Latest;
 pub use holes::Page;
 pub use proved_page::ProvedPage;
 pub use repair::Lack;
@@ -47,6 +48,17 @@ struct Tail {
 }
 
 impl Tail {
+    fn flushed(&self) -> u64 {
+        self.frontier.size() - self.unflushed.len() as u64
+    }
+
+    fn of_shard(&self, shard: u16, among: &Range<u64>) -> impl DoubleEndedIterator<Item = u64> {
+        let [start, end] =
+            [among.start, among.end].map(|at| at.saturating_sub(self.flushed()) as usize);
+        let listings = self.unflushed.iter().take(end).skip(start).map(|row| &row.listing);
+        listings.filter(move |listing| listing.key.0 == shard).map(|listing| listing.sequence)
+    }
+
     fn row(&self, sequence: u64) -> Option<Arc<Row>> {
         let index = sequence.checked_sub(self.unflushed.first()?.listing.sequence)?;
         self.unflushed.get(index as usize).cloned()
@@ -233,14 +245,26 @@ impl Archive {
     ) -> Result<Option<u64>, StoreError> {
         let (flushed, unflushed) = {
             let tail = self.0.tail.read();
-            let flushed = tail.frontier.size() - tail.unflushed.len() as u64;
-            let mut rows =
-                tail.unflushed.iter().skip(sequences.start.saturating_sub(flushed) as usize);
-            (flushed, rows.find(|row| row.listing.key.0 == shard).map(|row| row.listing.sequence))
+            (tail.flushed(), tail.of_shard(shard, &sequences).next())
         };
         let older = sequences.start..sequences.end.min(flushed);
-        let found = self.0.flushed.next_of_shard(shard, older)?.or(unflushed);
-        Ok(found.filter(|found| sequences.contains(found)))
+        Ok(self.0.flushed.next_of_shard(shard, older)?.or(unflushed))
+    }
+
+    /// The last `most` of `sequences` whose verdicts are on blocks of `shard`. It passes over no hole.
+    pub fn latest_of_shard(
+        &self,
+        shard: u16,
+        sequences: Range<u64>,
+        most: usize,
+    ) -> Result<Latest, StoreError> {
+        let (flushed, newer) = {
+            let tail = self.0.tail.read();
+            (tail.flushed(), Vec::from_iter(tail.of_shard(shard, &sequences).rev().take(most)))
+        };
+        let older = sequences.start..sequences.end.min(flushed);
+        let older = self.0.flushed.latest_of_shard(shard, older, most - newer.len())?;
+        Ok(Latest { sequences: [newer, older.sequences].concat(), ..older })
     }
 
     /// Up to `limit` verdicts from sequence `from`, whose binary encodings together fit in

@@ -8,6 +8,7 @@ mod node;
 mod origins;
 mod proofs;
 mod receipts;
+mod shards;
 mod state;
 mod submit;
 mod verdicts;
@@ -24,7 +25,7 @@ use crate::{
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
-    Router,
+    Extension, Router,
     extract::{FromRef, Request, State},
     http::{Method, Uri, header::CONTENT_TYPE},
     middleware::{Next, from_fn, from_fn_with_state},
@@ -62,6 +63,8 @@ where
     OpenApiRouter::new()
         .routes(routes!(verdicts::list_verdicts))
         .routes(routes!(verdicts::get_verdict))
+        .routes(routes!(shards::list_shards))
+        .routes(routes!(shards::get_shard))
         .routes(routes!(events::stream_events))
         .routes(routes!(following::get_stretch))
         .routes(routes!(proofs::list_handovers))
@@ -140,8 +143,10 @@ pub fn router(
 }
 
 /// What `source` can prove and the `others`, under the same limits, for [`crate::serve_within`].
+/// The `others` get the [`Desk`] as an extension.
 pub fn proved_router(source: Arc<dyn Source>, capacity: Capacity, others: Router) -> Router {
     let desk = Desk { source, shares: Shares::new(capacity) };
+    let others = others.layer(Extension(desk.clone()));
     guarded(Router::from(proved()).with_state(desk.clone()).merge(others), &desk)
 }
 

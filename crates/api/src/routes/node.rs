@@ -6,7 +6,6 @@ use super::{
 };
 use crate::{
     history::History,
-    limits::MEASURE_TIMEOUT,
     metrics,
     source::Desk,
     state::Api,
@@ -15,11 +14,10 @@ use crate::{
 use axum::{
     Json,
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::StatusCode,
     response::{IntoResponse, Response},
 };
 use lattice_protocol::Genesis;
-use tokio::time::timeout;
 
 /// Progress, resource use, and how far this validator's readings lie from the others'
 #[utoipa::path(get, path = "/v1/status", tag = "node", params(CurrentQuery),
@@ -80,15 +78,19 @@ pub async fn get_genesis(State(desk): State<Desk>, _: Query<NoKeys>) -> Response
 #[utoipa::path(get, path = "/metrics", tag = "node",
     responses((status = 200, description = "Text exposition", body = String, content_type = "text/plain")),
 )]
-pub async fn get_metrics(State(api): State<Api>, _: Query<NoKeys>) -> Response {
+pub async fn get_metrics(
+    State(api): State<Api>,
+    State(desk): State<Desk>,
+    _: Query<NoKeys>,
+) -> Response {
     // So that the counts of peers are fresh by the next scrape.
     api.node.attendance();
     let archive = api.node.archive().clone();
-    let measured = timeout(MEASURE_TIMEOUT, api.measurer.run(move || archive.disk_bytes()));
-    let data_bytes = measured.await.ok().and_then(Result::ok);
+    let (data_bytes, shards) =
+        tokio::join!(desk.measure(move || archive.disk_bytes().ok()), desk.measure_shards());
     // In this order, so that a node that is ready is not shown with the ledger from before.
     let status = api.status();
     let validators = ValidatorEntry::all(History::of(&api.node).ledger());
-    let text = metrics::encode(&api.totals, &status, &validators, data_bytes);
-    ([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+    let scrape = metrics::of_validator(&api.totals, &status, &validators, data_bytes);
+    scrape.with_shards(&shards).into_response()
 }

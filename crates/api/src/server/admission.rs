@@ -75,7 +75,7 @@ fn points(count: u32) -> NonZeroU32 {
 
 fn cost(method: &Method, path: &str) -> u32 {
     match path {
-        "/v1/proofs" => 20,
+        "/v1/proofs" | "/v1/shards" => 20,
         _ if method == Method::POST => 1,
         "/health" | "/live" => 1,
         _ if path.starts_with("/v1/blocks/") => 1,

@@ -6,6 +6,7 @@ mod changes;
 mod event;
 mod progress;
 mod receipt;
+mod shards;
 mod state;
 mod status;
 mod verdict;
@@ -20,6 +21,7 @@ pub use changes::{
 pub use event::{AlarmRaised, DisputeOpened, Event};
 pub use progress::{Class, Milestone, Moment, Progress, Step};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
+pub use shards::{ShardDetail, ShardEntry, ShardList, ShardState};
 pub use state::{
     AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,
     ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,

@@ -5,4 +5,5 @@ mod forwarding;
 mod mock;
 mod rig;
 mod rivals;
+mod shards;
 mod upstreams;

@@ -4,8 +4,8 @@ use super::{
     Content, block_path, frame,
     judging::rules_of,
     progress::timeline,
-    search::{missing, no_page},
-    validator_link,
+    search::{missing_shard, no_page},
+    shard_path, validator_link,
 };
 use crate::{
     dispute::{Dispute, opening},
@@ -31,11 +31,11 @@ pub async fn page(
     path: Result<Path<(u16, u32)>, ErrorBody>,
 ) -> Response {
     let Ok(Path((shard, slot))) = path else { return no_page(&api, &uri) };
-    if shard >= api.rules().shards {
-        return missing(&api, &format!("There is no shard {shard}."));
+    if let Some(missing) = missing_shard(&api, shard) {
+        return missing;
     }
     let title = format!("Shard {shard}, slot {slot}");
-    let content = api.history().and_then(|history| content(&api, &history, &title, shard, slot));
+    let content = api.history().and_then(|history| content(&api, &history, shard, slot));
     frame(&api, &title, content)
 }
 
@@ -53,14 +53,9 @@ pub async fn picture(
     Ok(([(CONTENT_TYPE, "image/svg+xml")], svg).into_response())
 }
 
-fn content(
-    api: &Api,
-    history: &History,
-    title: &str,
-    shard: u16,
-    slot: u32,
-) -> Result<Content, ErrorBody> {
+fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Content, ErrorBody> {
     let ledger = history.ledger();
+    let title = html! { a href=(shard_path(shard)) { "Shard " (shard) } ", slot " (slot) };
     if let Some(block) = ledger.open_block(shard, slot) {
         return Ok(Content::live(open(
             ledger,
@@ -74,7 +69,7 @@ fn content(
     Ok(Content::fixed(closed(history, &rules_of(history, &verdict)?, title, &verdict, &progress)))
 }
 
-fn open(ledger: &Ledger, title: &str, block: &OpenBlock, progress: &Progress) -> Markup {
+fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) -> Markup {
     html! {
         section {
             h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
@@ -114,7 +109,7 @@ fn successors(history: &History, verdict: &Verdict) -> Markup {
 fn closed(
     history: &History,
     rules: &Rules,
-    title: &str,
+    title: Markup,
     verdict: &Verdict,
     progress: &Progress,
 ) -> Markup {

@@ -45,6 +45,7 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
             span.muted { (name) ", as validator " (validator) " sees it" }
             nav {
                 a href="/" { "Overview" }
+                a href="/shards" { "Shards" }
                 a href="/blocks" { "Open blocks" }
                 a href="/validators" { "Validators" }
                 a href="/disputes" { "Disputes" }
@@ -53,8 +54,8 @@ pub fn frame(api: &Api, title: &str, content: Result<Content, ErrorBody>) -> Res
                 a href="/v1/openapi.json" { "API" }
             }
             form action="/search" role="search" {
-                input type="search" name="q" required aria-label="Block, validator or verdict"
-                    placeholder="3/17, validator 5, verdict 80";
+                input type="search" name="q" required aria-label="Block, shard, validator or verdict"
+                    placeholder="3/17, shard 3, #5, verdict 80";
                 button { "Search" }
             }
         }

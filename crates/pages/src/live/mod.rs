@@ -1,5 +1,6 @@
 //! The live pages. The node renders them, and one small script fetches them again every second.
 
+mod alarms;
 mod attendance;
 mod bench;
 mod block;
@@ -7,11 +8,14 @@ mod changes;
 mod clock;
 mod digests;
 mod frame;
+mod grid;
 mod history;
 mod judging;
 mod overview;
 mod progress;
 mod search;
+mod shard;
+mod shards;
 mod validator;
 pub mod validators;
 
@@ -33,6 +37,8 @@ pub fn routes() -> Router<Api> {
         .route("/", get(overview::page))
         .route("/validators", get(validators::page))
         .route("/validators/{validator}", get(validator::page))
+        .route("/shards", get(shards::page))
+        .route("/shards/{shard}", get(shard::page))
         .route("/blocks", get(progress::page))
         .route("/history", get(history::verdicts))
         .route("/disputes", get(history::disputes))
@@ -43,6 +49,10 @@ pub fn routes() -> Router<Api> {
         .route("/assets/style.css", asset("text/css; charset=utf-8", STYLE))
         .route("/assets/live.js", asset("text/javascript; charset=utf-8", SCRIPT))
         .fallback(search::fallback)
+}
+
+fn shard_path(shard: u16) -> String {
+    format!("/shards/{shard}")
 }
 
 fn block_path(shard: u16, slot: u32) -> String {

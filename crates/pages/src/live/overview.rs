@@ -1,7 +1,7 @@
 //! The front page: progress, disputes, alarms, shards and ratios.
 
 use super::{
-    Clock, Content, block_link, block_path, changes, frame, history, progress::oldest,
+    Clock, Content, alarms, block_link, changes, frame, grid::grid, history, progress::oldest,
     validator_link,
 };
 use crate::{
@@ -10,11 +10,10 @@ use crate::{
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{
-    Api, DisputeQuery, History, Recent, VERDICTS_PER_SHARD,
-    wire::{Status, ValidatorEntry, alarm_cause, word},
+    Api, DisputeQuery, History,
+    wire::{Status, ValidatorEntry, word},
 };
-use lattice_ledger::Ledger;
-use lattice_protocol::{Decision, Rules};
+use lattice_protocol::Rules;
 use maud::{Markup, html};
 
 const ROWS: usize = 10;
@@ -22,7 +21,7 @@ const ROWS: usize = 10;
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
         let (ledger, status) = (history.ledger(), api.status());
-        let (validators, recent) = (ValidatorEntry::all(ledger), api.recent().clone());
+        let validators = ValidatorEntry::all(ledger);
         let clock = Clock::new(&api, &history);
         let body = html! {
             section #progress { (progress(&status, &ValidatorEntry::among(&validators, status.validator))) }
@@ -30,14 +29,14 @@ pub async fn page(State(api): State<Api>) -> Response {
             section #open { h2 { "Open disputes" } (open_disputes(&api, &history, &clock)) }
             section #waiting {
                 h2 { "Oldest open blocks" }
-                (oldest(&api, &history, ROWS / 2))
+                (oldest(&api, &history, None, ROWS / 2))
                 nav.pager { a href="/blocks" { "All open blocks" } }
             }
             div.columns {
                 section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history, &clock)) }
-                section #alarms { h2 { "Alarms" } (alarms(ledger, &clock)) }
+                section #alarms { h2 { "Alarms" } (alarms::table(&clock, ledger.alarms().iter().rev().take(ROWS))) }
             }
-            section #shards { h2 { "Recent verdicts by shard" } (shards(ledger, &recent)) }
+            section #shards { h2 { "Recent verdicts by shard" } (grid(&api, &history)) }
             section #ratios {
                 h2 { "Ratios" }
                 p.muted {
@@ -124,64 +123,5 @@ fn closed_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
             Err(error) => p.muted { "They cannot be listed: " (error) "." },
         }
         nav.pager { a href="/disputes" { "All disputes" } }
-    }
-}
-
-fn alarms(ledger: &Ledger, clock: &Clock) -> Markup {
-    html! {
-        @if ledger.alarms().is_empty() { p.muted { "None." } } @else {
-            table {
-                (headings(&["Alarm", "Block", "Raised"]))
-                tbody { @for alarm in ledger.alarms().iter().rev().take(ROWS) {
-                    tr data-key=(alarm.sequence) {
-                        td { span.badge.warn { (word(&alarm.kind)) } " " (alarm_cause(alarm.kind)) }
-                        td {
-                            @if let Some(at) = alarm.block { (block_link(at.shard, at.slot)) }
-                            @if let Some(shard) = alarm.shard { "Shard " (shard) }
-                        }
-                        td { (clock.ago(alarm.at_us)) }
-                    }
-                } }
-            }
-        }
-    }
-}
-
-/// A class in the style sheet, and its meaning.
-type Look = (&'static str, &'static str);
-const ACCEPTED: Look = ("accepted", "accepted");
-const UPHELD: Look = ("upheld", "accepted after a dispute");
-const REJECTED: Look = ("rejected", "rejected");
-const OPEN: Look = ("open", "open");
-const DISPUTED: Look = ("disputed", "in dispute");
-
-fn latest_slots(ledger: &Ledger, recent: &Recent, shard: u16) -> Vec<(u32, Look)> {
-    let closed = recent.verdicts_of(shard).map(|verdict| match verdict.decision {
-        Decision::Accept => (verdict.slot, if verdict.disputed { UPHELD } else { ACCEPTED }),
-        Decision::Reject => (verdict.slot, REJECTED),
-    });
-    let open = ledger.open_blocks().filter(|open| open.reference.shard == shard);
-    let open = open.map(|open| (open.reference.slot, open.dispute().map_or(OPEN, |_| DISPUTED)));
-    let mut slots: Vec<_> = closed.chain(open).collect();
-    slots.sort_by_key(|(slot, _)| *slot);
-    slots.dedup_by_key(|(slot, _)| *slot);
-    slots.split_off(slots.len().saturating_sub(VERDICTS_PER_SHARD))
-}
-
-fn shards(ledger: &Ledger, recent: &Recent) -> Markup {
-    html! {
-        div.shards { @for shard in 0..ledger.rules().shards {
-            div.shard {
-                b { (shard) }
-                @for (slot, (class, meaning)) in latest_slots(ledger, recent, shard) {
-                    a class={"slot " (class)} href=(block_path(shard, slot))
-                        title={(shard) "/" (slot) ": " (meaning)} {}
-                }
-                @if ledger.retired_shards().contains(&shard) { span.muted { "retired" } }
-            }
-        } }
-        p.key.muted { @for (class, meaning) in [ACCEPTED, UPHELD, REJECTED, DISPUTED, OPEN] {
-            span { span class={"slot " (class)} {} " " (meaning) }
-        } }
     }
 }

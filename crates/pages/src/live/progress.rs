@@ -16,14 +16,16 @@ const NAMED: usize = 60;
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
         Content::live(html! {
-            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, usize::MAX)) }
+            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, None, usize::MAX)) }
         })
     });
     frame(&api, "Open blocks", content)
 }
 
-pub fn oldest(api: &Api, history: &History, count: usize) -> Markup {
+/// Of one shard, or of all.
+pub fn oldest(api: &Api, history: &History, shard: Option<u16>, count: usize) -> Markup {
     let mut open: Vec<_> = history.ledger().open_blocks().collect();
+    open.retain(|open| shard.is_none_or(|shard| open.block.shard == shard));
     open.sort_by_key(|open| open.logged_us);
     html! {
         @if open.is_empty() { p.muted { "None." } } @else {

@@ -1,12 +1,15 @@
 //! The search box, and the page for an address that leads nowhere.
 
-use super::{Content, block_path, digests, frame, validator_path};
+use super::{Content, block_path, digests, frame, shard_path, validator_path};
 use axum::{
     extract::State,
     http::{HeaderMap, StatusCode, Uri, header::ACCEPT},
     response::{IntoResponse, Redirect, Response},
 };
-use lattice_api::{Api, Query, no_such_path, wire::ErrorBody};
+use lattice_api::{
+    Api, Query, no_such_path,
+    wire::{ErrorBody, ErrorCode},
+};
 use maud::html;
 use serde::Deserialize;
 use std::str::FromStr;
@@ -21,9 +24,10 @@ pub struct Search {
 #[derive(Debug, PartialEq, Eq)]
 enum Wanted {
     Block(u16, u32),
+    Shard(u64),
     Validator(u64),
     Verdict(u64),
-    /// A validator's or a verdict's.
+    /// A shard's, a validator's or a verdict's.
     Number(u64),
 }
 
@@ -54,6 +58,7 @@ fn parse(text: &str) -> Option<Wanted> {
     match words[..] {
         // Plots mark validators with a hash.
         ["validator" | "#", id] | ["validator", "#", id] => number(id).map(Wanted::Validator),
+        ["shard", id] | ["shard", "#", id] => number(id).map(Wanted::Shard),
         ["verdict", id] | ["verdict", "#", id] => number(id).map(Wanted::Verdict),
         ["verdict", "block", ref rest @ ..] | ["verdict", ref rest @ ..] => block(rest),
         [word] | ["block", word] if word.contains(',') => {
@@ -91,18 +96,21 @@ pub async fn page(State(api): State<Api>, search: Result<Query<Search>, ErrorBod
 /// The name and the path of all that `text` can mean.
 fn places(api: &Api, text: &str) -> Result<Vec<(String, String)>, ErrorBody> {
     let history = api.history()?;
-    let (validator, sequence) = match parse(text) {
-        None => (None, None),
+    let (shard, validator, sequence) = match parse(text) {
+        None => (None, None, None),
         Some(Wanted::Block(shard, slot)) => {
             return Ok(vec![(text.into(), block_path(shard, slot))]);
         }
-        Some(Wanted::Validator(number)) => (Some(number), None),
-        Some(Wanted::Verdict(number)) => (None, Some(number)),
-        Some(Wanted::Number(number)) => (Some(number), Some(number)),
+        Some(Wanted::Shard(number)) => (Some(number), None, None),
+        Some(Wanted::Validator(number)) => (None, Some(number), None),
+        Some(Wanted::Verdict(number)) => (None, None, Some(number)),
+        Some(Wanted::Number(number)) => (Some(number), Some(number), Some(number)),
     };
-    let mut places = Vec::new();
-    let id_space = api.node.settled().ledger.seats().id_space();
-    if let Some(validator) = validator.filter(|&number| number < id_space as u64) {
+    let (ledger, mut places) = (history.ledger(), Vec::new());
+    if let Some(shard) = shard.filter(|&number| number < ledger.rules().shards.into()) {
+        places.push((format!("Shard {shard}"), shard_path(shard as u16)));
+    }
+    if let Some(validator) = validator.filter(|&number| number < ledger.seats().id_space() as u64) {
         places.push((format!("Validator {validator}"), validator_path(validator as u16)));
     }
     if let Some(sequence) = sequence.filter(|&number| number < history.verdict_count()) {
@@ -126,6 +134,13 @@ pub fn no_page(api: &Api, uri: &Uri) -> Response {
     missing(api, &format!("There is no page at {uri}."))
 }
 
+/// `None` if the shard exists, or if this node cannot tell, since a handover may have added it.
+pub fn missing_shard(api: &Api, shard: u16) -> Option<Response> {
+    let denial = api.history().ok()?.ensure_shard(shard).err()?;
+    (denial.code == ErrorCode::NotFound)
+        .then(|| missing(api, &format!("There is no shard {shard}.")))
+}
+
 pub fn missing(api: &Api, why: &str) -> Response {
     let ledger = &api.node.settled().ledger;
     let body = html! {
@@ -134,7 +149,7 @@ pub fn missing(api: &Api, why: &str) -> Response {
             p { (why) }
             p {
                 "Search for a block by shard and slot, as in " code { "0/17" } ", or by its digest. Or search for "
-                code { "validator 2" } " or " code { "verdict 80" } ". Shards run from 0 to "
+                code { "shard 0" } ", " code { "validator 2" } " or " code { "verdict 80" } ". Shards run from 0 to "
                 (ledger.rules().shards - 1) ", and validators from 0 to "
                 (ledger.seats().id_space() - 1) ". The "
                 a href="/history" { "history" } " lists every verdict."
@@ -158,6 +173,9 @@ mod tests {
         }
         for text in ["verdict #80", "Verdict number 80"] {
             assert_eq!(parse(text), Some(Wanted::Verdict(80)));
+        }
+        for text in ["Shard 1,023", "shard #1023", "shard number 1023"] {
+            assert_eq!(parse(text), Some(Wanted::Shard(1023)));
         }
         assert_eq!(parse("7"), Some(Wanted::Number(7)));
         for text in ["", "validator", "-1", "70000/1", "1/2/3", "<b>"] {

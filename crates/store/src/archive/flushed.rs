@@ -37,6 +37,15 @@ impl Row {
     }
 }
 
+/// A shard's last verdicts.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Latest {
+    /// Newest first.
+    pub sequences: Vec<u64>,
+    /// False if there may be older ones that belong here, and cannot be found yet.
+    pub is_complete: bool,
+}
+
 /// Any thread may read it, and one at a time may write.
 pub struct Flushed {
     pub(super) verdicts: Verdicts,
@@ -186,10 +195,7 @@ impl Flushed {
     pub fn find(&self, key: ShardSlot) -> Result<Option<Verdict>, StoreError> {
         let index = self.index.read();
         let is_whole = self.is_indexed();
-        let wrong = || {
-            index.condemn();
-            self.damage.note(Part::Index)
-        };
+        let wrong = || self.condemn(&index);
         match index.sequence_of(key) {
             Ok(None) if is_whole => Ok(None),
             Ok(None) => Err(self.damage.note(Part::Index)),
@@ -219,12 +225,33 @@ impl Flushed {
         }
         match index.first_of(shard, start..covered) {
             Ok(None) if covered < end => Err(StoreError::Missing),
-            Err(StoreError::Corrupt { .. }) => {
-                index.condemn();
-                Err(self.damage.note(Part::Index))
-            }
+            Err(StoreError::Corrupt { .. }) => Err(self.condemn(&index)),
             found => found,
         }
+    }
+
+    /// It looks only after the last verdict that is missing, or not yet in the lists by shard.
+    pub fn latest_of_shard(
+        &self,
+        shard: u16,
+        Range { start, end }: Range<u64>,
+        most: usize,
+    ) -> Result<Latest, StoreError> {
+        if start >= end || most == 0 {
+            return Ok(Latest { sequences: Vec::new(), is_complete: true });
+        }
+        let index = self.index.read();
+        let covered = self.checkpoint.lock().sharded_from().clamp(start, end)..end;
+        let sequences = match index.latest_of(shard, covered.clone(), most) {
+            Err(StoreError::Corrupt { .. }) => return Err(self.condemn(&index)),
+            found => found?,
+        };
+        Ok(Latest { is_complete: sequences.len() == most || covered.start == start, sequences })
+    }
+
+    fn condemn(&self, index: &Index) -> StoreError {
+        index.condemn();
+        self.damage.note(Part::Index)
     }
 
     pub(super) fn is_indexed(&self) -> bool {

@@ -47,6 +47,14 @@ impl Checkpoint {
         }
     }
 
+    /// The lists by shard have every verdict from this one on.
+    pub fn sharded_from(&self) -> u64 {
+        match self.sharded < self.frontier.size() {
+            true => self.frontier.size(),
+            false => self.holes.last().map_or(0, |hole| hole.sequences().end),
+        }
+    }
+
     /// Where indexing must go on. Slots come first, since every read of one verdict needs them.
     pub fn first_unindexed(&self) -> Option<u64> {
         [self.indexed, self.sharded].into_iter().find(|&reach| reach < self.frontier.size())
@@ -98,6 +106,20 @@ impl Index {
             let shards = tables.open_table(SHARDS)?;
             let first = shards.range((shard, sequences.start)..(shard, sequences.end))?.next();
             Ok(first.transpose()?.map(|(key, _)| key.value().1))
+        })
+    }
+
+    /// Newest first.
+    pub fn latest_of(
+        &self,
+        shard: u16,
+        sequences: Range<u64>,
+        most: usize,
+    ) -> Result<Vec<u64>, StoreError> {
+        self.0.read(|tables| {
+            let shards = tables.open_table(SHARDS)?;
+            let rows = shards.range((shard, sequences.start)..(shard, sequences.end))?;
+            rows.rev().take(most).map(|row| Ok(row?.0.value().1)).collect()
         })
     }
 

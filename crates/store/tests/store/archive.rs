@@ -54,6 +54,27 @@ fn a_reopened_archive_continues_from_its_last_flush() {
 }
 
 #[test]
+fn a_shards_latest_verdicts_span_a_flush_and_end_at_a_hole() {
+    let archive = empty();
+    archive.append(&verdicts(0..8)).unwrap();
+    archive.skip_to(&frontier(16)).unwrap();
+    archive.append(&verdicts(16..24)).unwrap();
+    archive.flush().unwrap();
+    archive.append(&verdicts(24..32)).unwrap();
+    let latest = |shard, sequences, most| {
+        let latest = archive.latest_of_shard(shard, sequences, most).unwrap();
+        (latest.sequences, latest.is_complete)
+    };
+    assert_eq!(latest(1, 0..32, 3), (vec![29, 25, 21], true));
+    assert_eq!(latest(1, 18..29, 9), (vec![25, 21], true));
+    assert_eq!(latest(1, 0..32, 5), (vec![29, 25, 21, 17], false));
+    assert_eq!(latest(9, 0..32, 5), (vec![], false));
+    crate::holes::fill(&archive, &crate::holes::whole(), 8).unwrap();
+    assert_eq!(latest(1, 0..32, 5), (vec![29, 25, 21, 17, 13], true));
+    assert_eq!(latest(9, 0..32, 5), (vec![], true));
+}
+
+#[test]
 fn a_gap_is_refused() {
     let archive = empty();
     archive.append(&verdicts(0..3)).unwrap();

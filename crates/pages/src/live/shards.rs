@@ -1,0 +1,97 @@
+//! The shards, ranked by wait.
+
+use super::{Clock, Content, frame, search::no_page, shard_path};
+use crate::view::{counted, duration};
+use axum::{extract::State, http::Uri, response::Response};
+use lattice_api::{
+    Api, Query,
+    limits::LATEST_OF_SHARD,
+    wire::{ErrorBody, ShardEntry},
+};
+use maud::{Markup, html};
+use serde::Deserialize;
+
+const ROWS: usize = 50;
+
+#[derive(Deserialize)]
+pub struct Paging {
+    /// How many shards rank before this page.
+    #[serde(default)]
+    from: usize,
+}
+
+pub async fn page(
+    State(api): State<Api>,
+    uri: Uri,
+    paging: Result<Query<Paging>, ErrorBody>,
+) -> Response {
+    let Ok(Query(Paging { from })) = paging else { return no_page(&api, &uri) };
+    let content = api.history().map(|history| {
+        let shards = api.shards().list(&history).shards;
+        let from = from.min(shards.len() - 1);
+        let end = shards.len().min(from + ROWS);
+        Content::live(html! {
+            section #ranking {
+                h2 { (counted(shards.len(), "shard")) ", the longest wait first" }
+                p.muted {
+                    "The figures cover each shard's last " (LATEST_OF_SHARD) " verdicts, in log time from "
+                    "logging. An open block ranks with its wait so far, and idle shards come last."
+                }
+                (table(&Clock::new(&api, &history), &shards[from..end]))
+                nav.pager {
+                    @if shards.len() > ROWS { span.muted { (from + 1) " to " (end) } }
+                    @if from > 0 { a #longer href={"?from=" (from.saturating_sub(ROWS))} { "Longer waits" } }
+                    @if end < shards.len() { a #shorter href={"?from=" (end)} { "Shorter waits" } }
+                    a href="/v1/shards" { "JSON" }
+                }
+            }
+        })
+    });
+    frame(&api, "Shards", content)
+}
+
+fn table(clock: &Clock, shards: &[ShardEntry]) -> Markup {
+    html! {
+        table {
+            thead { tr {
+                @for name in ["Shard", "Longest wait", "Median wait", "Oldest open block", "Rejected"] { th { (name) } }
+                @for name in ["Open blocks", "Last verdict"] { th.wide { (name) } }
+            } }
+            tbody { @for entry in shards {
+                @let state = entry.state.unwrap_or_default();
+                tr data-key=(entry.shard) {
+                    td { a href=(shard_path(entry.shard)) { (entry.shard) } " " (badges(entry)) }
+                    td.brief { (wait(entry.longest_wait_us)) }
+                    td.brief { (wait(entry.median_wait_us)) }
+                    td.brief { (wait(state.open_wait_us)) }
+                    td.brief { (rejections(entry)) }
+                    td.wide { (state.open_blocks) }
+                    td.wide { (entry.last_closed_us.map_or("–".into(), |at_us| clock.ago(at_us))) }
+                }
+            } }
+        }
+    }
+}
+
+pub fn wait(wait_us: Option<u64>) -> String {
+    wait_us.map_or("–".into(), duration)
+}
+
+pub fn rejections(entry: &ShardEntry) -> String {
+    format!("{} of {}", entry.recent_rejections, entry.recent_verdicts)
+}
+
+pub fn badges(entry: &ShardEntry) -> Markup {
+    let state = entry.state.unwrap_or_default();
+    html! {
+        @if state.retired { span.badge title="It takes no new blocks." { "retired" } " " }
+        @if state.held { span.badge.bad title="Bad blocks hold its places, so new ones wait." { "held" } " " }
+        @if state.recent_alarms > 0 { span.badge.warn { (counted(state.recent_alarms, "alarm")) } " " }
+        @if !entry.complete { (incomplete()) }
+    }
+}
+
+pub fn incomplete() -> Markup {
+    let cause = "This node has yet to fetch, index or repair some verdicts.";
+    html! { span.badge.warn title=(cause) { "incomplete" } }
+}
