@@ -36,7 +36,7 @@ pub async fn tell(client: &Client, shard: u16, slot: u32, output: Output) -> any
 impl fmt::Display for Account {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Progress { shard, slot, step, summary, age_us, awaits, timeline, .. } = &self.0;
-        let seconds = |micros: u64| format!("{:.1} s", micros as f64 / 1e6);
+        let seconds = |micros| format!("{:.1} s", self.0.since_sent_us(micros) as f64 / 1e6);
         write!(
             f,
             "Shard {shard}, slot {slot}: {} after {} by this node's clock. {summary}",

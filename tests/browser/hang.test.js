@@ -33,3 +33,11 @@ test("the report shows the silence and the time without a quorum, and excuses ne
   await assertFitsAPhone(page);
   assert.deepEqual(problems, []);
 });
+
+test("a surviving node has logged the stall's start, its end and who was silent", () => {
+  const log = readFileSync(join(out, "logs", "validator-0.log"), "utf8");
+  const [start = "", end = "", ...more] = log.split("\n").filter((line) => line.includes("finality"));
+  assert.match(start, /finality stalled .*seconds=1\d quorum=3 silent_count=2 silent="2-3" all_asked=true/);
+  assert.ok(Number(/finality resumed .*seconds=(\d+) silent="2-3"/.exec(end)?.[1]) >= PAUSE_S - 2, end);
+  assert.deepEqual(more, []);
+});

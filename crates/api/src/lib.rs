@@ -6,6 +6,7 @@ pub mod client;
 mod disputes;
 mod error;
 mod feed;
+mod first_sent;
 #[cfg(test)]
 mod fixtures;
 pub mod following;
@@ -23,6 +24,7 @@ mod routes;
 mod server;
 mod shards;
 mod source;
+mod stalls;
 mod state;
 mod ticker;
 pub mod wire;

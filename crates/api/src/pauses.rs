@@ -8,6 +8,7 @@ use std::ops::Range;
 const JITTER_US: i64 = 2_000_000;
 /// A node that wakes from a pause of its own has the heights that it missed within this time.
 const SETTLING_US: u64 = 10_000_000;
+const SHORTLY_US: u64 = 5_000_000;
 const KEPT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +93,14 @@ impl Pauses {
     pub fn has_watched(&self, from_us: u64, to_us: u64) -> bool {
         self.offset_us.is_some()
             && self.unwatched.iter().all(|span| span.end <= from_us || to_us <= span.start)
+    }
+
+    /// How long log time had stood still shortly before this time, if it had. A backlog takes a few
+    /// heights to be logged.
+    pub fn just_before(&self, time_us: u64) -> Option<u64> {
+        let from_us = time_us.saturating_sub(SHORTLY_US);
+        Some(self.between(from_us, time_us) - (time_us - from_us))
+            .filter(|&length_us| length_us > 0)
     }
 
     /// The real time between two log times.

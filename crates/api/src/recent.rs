@@ -27,7 +27,7 @@ pub struct Recent {
 }
 
 /// Returns what fell off the front to make room.
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) -> Option<T> {
+pub fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, bound: usize) -> Option<T> {
     let dropped = if queue.len() == bound { queue.pop_front() } else { None };
     queue.push_back(item);
     dropped

@@ -2,6 +2,7 @@
 
 use crate::{
     disputes::{DisputeIndex, DisputeQuery, Found},
+    first_sent::FirstSent,
     history::{History, Proved},
     limits,
     metrics::Totals,
@@ -12,6 +13,7 @@ use crate::{
     recent::Recent,
     shards::Shards,
     source::{Desk, Shares, Source},
+    stalls,
     wire::{
         ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
     },
@@ -21,7 +23,9 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle, Wait};
-use lattice_protocol::{Block, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by};
+use lattice_protocol::{
+    Block, BlockRef, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
+};
 use std::{
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
@@ -52,6 +56,7 @@ pub struct Shared {
     disputes: Mutex<DisputeIndex>,
     pauses: Mutex<Pauses>,
     producer_keys: Mutex<ProducerKeys>,
+    first_sent: Mutex<FirstSent>,
 }
 
 /// Starts following the node on the current runtime. That is the node's own, so a height wakes no
@@ -75,6 +80,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         recorded: watch::Sender::new(0),
         disputes: Mutex::default(),
         producer_keys: Mutex::default(),
+        first_sent: Mutex::default(),
     });
     tokio::spawn(api.clone().record(heights, shown_us));
     api
@@ -238,6 +244,7 @@ impl Shared {
         let ledger = history.ledger();
         let account =
             progress::of_open(ledger, open, &lock(&self.pauses), stale.as_micros() as u64);
+        let account = self.with_wait_to_be_logged(account);
         // Asking who is up costs a roll call, so a log that moves is not asked.
         match stale > progress::USUAL_GAP {
             true => progress::unless_halted(account, ledger.rules(), stale, self.node.attendance()),
@@ -247,7 +254,29 @@ impl Shared {
 
     pub fn progress_of_verdict(&self, verdict: &Verdict) -> Progress {
         let trace = self.recent().trace(verdict.block());
-        progress::of_verdict(verdict, trace, &lock(&self.pauses))
+        let account = progress::of_verdict(verdict, trace, &lock(&self.pauses));
+        self.with_wait_to_be_logged(account)
+    }
+
+    fn with_wait_to_be_logged(&self, account: Progress) -> Progress {
+        let Progress { shard, slot, digest, .. } = account;
+        let unlogged_us = lock(&self.first_sent).wait_us(BlockRef { shard, slot, digest });
+        Progress { unlogged_us, ..account }
+    }
+
+    /// The block is rightly signed, and not known to be logged.
+    pub(crate) fn note_sent(&self, block: BlockRef) {
+        lock(&self.first_sent).note_sent(block, Instant::now());
+    }
+
+    /// Many heights can become final at once, and a block's age already counts those after its own.
+    fn note_logged(&self, blocks: &[BlockRef], time_us: u64) {
+        let at = || {
+            let since_us = self.node.settled().ledger.now_us().saturating_sub(time_us);
+            Instant::now() - Duration::from_micros(since_us).min(self.started.elapsed())
+        };
+        let mut first_sent = lock(&self.first_sent);
+        blocks.iter().for_each(|&block| first_sent.note_logged(block, at));
     }
 
     pub(crate) fn note_turned_away(&self) {
@@ -308,7 +337,7 @@ impl Shared {
         // What the node replays on its way there is no news.
         let mut caught_up_at = None;
         loop {
-            let applied = match heights.recv().await {
+            let applied = match stalls::logging(&self.node, heights.recv()).await {
                 Ok(applied) => applied,
                 Err(RecvError::Lagged(_)) => continue,
                 Err(RecvError::Closed) => return,
@@ -324,6 +353,7 @@ impl Shared {
             self.recorded.send_replace(height);
             let time_us = applied.header.time_us;
             self.note_pause((std::mem::replace(&mut last_us, time_us), time_us));
+            self.note_logged(&effects.logged, time_us);
             if caught_up_at.is_none() && self.node.is_ready() {
                 caught_up_at = Some(History::of(&self.node).header().height);
             }

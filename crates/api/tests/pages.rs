@@ -186,6 +186,25 @@ async fn in_a_halt_a_block_waits_for_a_quorum_and_for_no_one_who_is_up() {
 }
 
 #[tokio::test]
+async fn a_block_that_is_sent_in_a_halt_is_timed_from_its_sending() {
+    let network = Network::ready().await;
+    let cut_off = |is_cut| [2, 3].map(|validator| network.cut_off(validator, is_cut));
+    cut_off(true);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let sent = std::time::Instant::now();
+    tokio::join!(network.refuse(0), async {
+        tokio::time::sleep(Duration::from_secs(14)).await;
+        cut_off(false);
+    });
+    let (waited, page) = (sent.elapsed().as_secs_f64(), network.page("/blocks/0/0").await);
+    let shown = seconds(&page, "|By this node's clock", " s");
+    assert!((14.0..waited + 2.0).contains(&shown), "it took {waited} s: {page}");
+    assert!(seconds(&page, "|Of that, before logging", " s") >= 10.0, "{page}");
+    let elsewhere = network.client(1).current_progress(0, 0).await.unwrap();
+    assert_says(&elsewhere.remarks().join(" "), &["does not know when", "A stall of over 1"], &[]);
+}
+
+#[tokio::test]
 async fn a_reload_of_the_history_shows_new_verdicts() {
     let network = Network::ready().await;
     network.refuse(0).await;

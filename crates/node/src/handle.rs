@@ -15,6 +15,7 @@ use lattice_protocol::{
 use lattice_store::{Archive, StoredSuccession};
 use serde::{Deserialize, Serialize};
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -130,6 +131,8 @@ pub(crate) struct Published {
     roster: Option<RosterState>,
     roll_call_until: Option<Instant>,
     attendance: Option<Attendance>,
+    /// `None` from when it is taken until the node's next tick.
+    lost_peers: Option<(Instant, BTreeSet<ValidatorId>)>,
 }
 
 #[derive(Clone)]
@@ -171,6 +174,7 @@ impl Handle {
             roster: None,
             roll_call_until: None,
             attendance: None,
+            lost_peers: None,
         };
         let published = Arc::new(Mutex::new(published));
         let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
@@ -279,10 +283,26 @@ impl Handle {
         published.attendance.clone()
     }
 
+    /// Those that the node has tried in vain, as of just after the previous call, if that was lately.
+    /// It sends nothing. With them comes whether a roll call has just covered all the others.
+    pub fn lost_peers(&self) -> (BTreeSet<ValidatorId>, bool) {
+        let mut published = self.published();
+        let lost = published.lost_peers.take().filter(|(at, _)| at.elapsed() < ROLL_CALL_LASTS);
+        match &published.attendance {
+            Some(roll) => (roll.unreached.clone(), roll.unchecked.is_empty()),
+            None => (lost.map(|(_, peers)| peers).unwrap_or_default(), false),
+        }
+    }
+
     pub(crate) fn call_roll_if_asked(&self, link: &mut Link, now: Instant) {
         let mut published = self.published();
         let is_asked = published.roll_call_until.is_some_and(|until| now < until);
         published.attendance = is_asked.then(|| link.call_roll(now));
+        if published.lost_peers.is_none() {
+            let seats = published.succession.current().seats();
+            let lost = seats.ids().filter(|&peer| link.is_lost(peer)).collect();
+            published.lost_peers = Some((now, lost));
+        }
     }
 
     /// Resolves once [`Self::settled`] covers every finalization that has reached the node.
@@ -345,11 +365,14 @@ impl Handle {
     }
 
     /// Keeps a place in line for a block whose client is told to come back, if it is rightly signed.
-    pub fn keep_in_line(&self, block: Signed<Block>) {
+    /// Returns whether it is.
+    pub fn keep_in_line(&self, block: Signed<Block>) -> bool {
         let entry = Entry::Block(block);
-        if self.succession().current().verify_entry(&entry).is_ok() {
+        let is_signed = self.succession().current().verify_entry(&entry).is_ok();
+        if is_signed {
             _ = self.submissions.try_send(Request::Entry(Submission { entry, reply: None }));
         }
+        is_signed
     }
 
     /// Checks a motion or an approval, and resolves once it is final in the log, or cannot be.

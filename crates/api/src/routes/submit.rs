@@ -69,8 +69,8 @@ pub async fn submit_report(
 async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
     let (entry, block) = (Entry::Block(signed), signed.message.reference());
     let history = api.growing_history().inspect_err(|error| {
-        if error.code == ErrorCode::CatchingUp {
-            api.node.keep_in_line(signed);
+        if error.code == ErrorCode::CatchingUp && api.node.keep_in_line(signed) {
+            api.note_sent(block);
         }
     })?;
     if let Err(refusal) = authenticate(&history, &entry) {
@@ -192,6 +192,9 @@ async fn settle(
         return Ok(Some(admissibility));
     }
     drop(history);
+    if let Entry::Block(block) = entry {
+        api.note_sent(block.message.reference());
+    }
     let settled = async {
         let admissibility =
             api.node.submit(entry).await.map_err(|busy| ErrorCode::Busy.because(busy))?;

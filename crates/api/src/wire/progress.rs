@@ -67,6 +67,13 @@ pub struct Progress {
     /// have missed an outage, or put one in the wrong place.
     #[serde(default)]
     pub watched: bool,
+    /// The real time from when a client first sent it to this node until its logging. `age_us` comes
+    /// on top. Null if none did, or if the node has since restarted or taken 4,096 more blocks.
+    #[serde(default)]
+    pub unlogged_us: Option<u64>,
+    /// If it was logged within 5 s after a stall, the time for which log time had stood still.
+    #[serde(default)]
+    pub stall_before_us: Option<u64>,
     /// The votes or reports that help this step. Null for an undisputed block that ended long ago.
     pub has: Option<usize>,
     /// How many more it needs at least.
@@ -90,10 +97,28 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// What a reader must know about its times, in sentences.
+    /// Adds the wait before logging, if that is known, to a time that counts from logging.
+    pub fn since_sent_us(&self, since_logged_us: u64) -> u64 {
+        self.unlogged_us.unwrap_or(0).saturating_add(since_logged_us)
+    }
+
+    /// What a reader must know about such times, in sentences.
     pub fn remarks(&self) -> Vec<String> {
+        let seconds = |us: u64| us as f64 / 1e6;
+        let unknown =
+            "Times count from its logging, since this node does not know when it was first sent.";
+        let start = match (self.unlogged_us.map(seconds), self.stall_before_us.map(seconds)) {
+            (Some(wait), _) => format!(
+                "Times count from when it was first sent to this node. It waited {wait:.1} s to be logged."
+            ),
+            (None, Some(stall)) => format!(
+                "{unknown} A stall of over {} s had just ended, and it may have waited through that.",
+                stall.floor()
+            ),
+            (None, None) => unknown.into(),
+        };
         let unwatched =
             "This node did not watch all of that time, so it may have missed an outage.";
-        Vec::from_iter((!self.watched).then(|| unwatched.into()))
+        [start].into_iter().chain((!self.watched).then(|| unwatched.into())).collect()
     }
 }

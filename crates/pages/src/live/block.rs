@@ -70,15 +70,17 @@ fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Conten
 }
 
 fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) -> Markup {
+    let mut facts = vec![
+        ("Votes so far", block.count_votes(Vote::is_cast).to_string()),
+        ("Reports so far", block.evidence.len().to_string()),
+        ("In the log for", duration(progress.age_us)),
+    ];
+    facts.extend(progress.unlogged_us.map(|us| ("Wait before logging", duration(us))));
     html! {
         section {
             h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
             p #summary { (progress.summary) }
-            (figures(&[
-                ("Votes so far", block.count_votes(Vote::is_cast).to_string()),
-                ("Reports so far", block.evidence.len().to_string()),
-                ("In the log for", duration(progress.age_us)),
-            ]))
+            (figures(&facts))
         }
         (timeline(progress))
         @if block.dispute().is_some() { section {
@@ -121,8 +123,9 @@ fn closed(
     let mut facts = vec![
         ("Verdict number", verdict.sequence.to_string()),
         ("From logging to verdict, in log time", duration(verdict.closed_us - verdict.logged_us)),
-        (clock, duration(progress.age_us)),
+        (clock, duration(progress.since_sent_us(progress.age_us))),
     ];
+    facts.extend(progress.unlogged_us.map(|us| ("Of that, before logging", duration(us))));
     if let Some(opened) = progress.timeline.iter().find(|it| it.milestone == Milestone::Disputed) {
         facts.extend([
             ("Of that, in dispute for", duration(progress.age_us - opened.after_us)),

@@ -52,7 +52,7 @@ pub fn timeline(progress: &Progress) -> Markup {
             table {
                 (headings(&["Step", "After, by this node's clock"]))
                 tbody { @for moment in &progress.timeline {
-                    tr { td { (word(&moment.milestone)) } td { (duration(moment.after_us)) } }
+                    tr { td { (word(&moment.milestone)) } td { (duration(progress.since_sent_us(moment.after_us))) } }
                 } }
             }
             @for remark in progress.remarks() { p.muted { (remark) } }
