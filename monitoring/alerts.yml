@@ -124,6 +124,20 @@ groups:
         annotations:
           summary: "Syncs on {{ $labels.instance }} take over 100 ms"
 
+      - alert: LatticeDiskNearlyFull
+        expr: lattice_disk_free_bytes < lattice_disk_reserve_bytes
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has only {{ $value | humanize }}B free"
+
+      - alert: LatticeDiskFilling
+        expr: predict_linear(lattice_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within a week"
+
   # Every node sees the same ledger, so these fire once however many are scraped.
   - name: lattice-network
     rules:
@@ -168,3 +182,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} disputes are open"
+
+      - alert: LatticeShardSlow
+        expr: count by (job) (max by (job, shard) (lattice_shard_open_wait_seconds) > 30)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards with a block that has waited for over 30 s: {{ $value }}"

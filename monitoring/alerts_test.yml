@@ -221,3 +221,45 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, severity: warning}
             exp_annotations: {summary: a cannot reach 226 validators}
+
+  # Both disks have 100 GB free. One loses 6 GB an hour, and the other 60 MB.
+  - interval: 1m
+    input_series:
+      - series: 'lattice_disk_free_bytes{job="lattice", instance="a"}'
+        values: 100000000000-100000000x990
+      - series: 'lattice_disk_free_bytes{job="lattice", instance="b"}'
+        values: 100000000000-1000000x990
+      - series: 'lattice_disk_reserve_bytes{job="lattice", instance="a"}'
+        values: 5000000000x990
+      - series: 'lattice_disk_reserve_bytes{job="lattice", instance="b"}'
+        values: 5000000000x990
+    alert_rule_test:
+      - {alertname: LatticeDiskFilling, eval_time: 1h}
+      - alertname: LatticeDiskFilling
+        eval_time: 7h
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: warning}
+            exp_annotations: {summary: At this rate the disk of a is full within a week}
+      - {alertname: LatticeDiskNearlyFull, eval_time: 15h}
+      - alertname: LatticeDiskNearlyFull
+        eval_time: 16h
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: The disk of a has only 4GB free}
+
+  # Two nodes see the same slow shard.
+  - interval: 1m
+    input_series:
+      - series: 'lattice_shard_open_wait_seconds{job="lattice", instance="a", shard="0"}'
+        values: 3x20
+      - series: 'lattice_shard_open_wait_seconds{job="lattice", instance="a", shard="7"}'
+        values: 3x10 45x10
+      - series: 'lattice_shard_open_wait_seconds{job="lattice", instance="b", shard="7"}'
+        values: 3x10 45x10
+    alert_rule_test:
+      - {alertname: LatticeShardSlow, eval_time: 10m}
+      - alertname: LatticeShardSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, severity: warning}
+            exp_annotations: {summary: "Shards with a block that has waited for over 30 s: 1"}

@@ -139,6 +139,7 @@ fn write_follower(f: &mut fmt::Formatter<'_>, status: &Status, state: &str) -> f
     writeln!(f, "network    {name:?} {network}")?;
     let age = status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
     writeln!(f, "final      height {height} of era {era}{}", age.unwrap_or_default())?;
+    status.disk.iter().try_for_each(|space| writeln!(f, "disk       {space}"))?;
     write!(f, "verdicts   {verdict_count} served, {missing_verdicts} to fetch")?;
     for (index, upstream) in status.upstreams.iter().enumerate() {
         let (state, height) = (word(&upstream.state), upstream.height);
@@ -184,7 +185,8 @@ impl fmt::Display for Overview {
             f,
             "peers      {unreached} known to be out of reach, {detoured} reached through others"
         )?;
-        writeln!(f, "disk       syncs take {} ms", node.recent_sync_us.div_ceil(1000))?;
+        let space = self.status.disk.map(|space| format!(", {space}")).unwrap_or_default();
+        writeln!(f, "disk       syncs take {} ms{space}", node.recent_sync_us.div_ceil(1000))?;
         writeln!(
             f,
             "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"

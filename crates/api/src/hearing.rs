@@ -55,17 +55,7 @@ pub async fn hear_followers(
 
 fn status(hearing: &Hearing) -> Status {
     let committee = hearing.known.borrow().0.clone();
-    Status {
-        validator: hearing.me,
-        name: committee.genesis().name.clone(),
-        network: *committee.id(),
-        history: Some(*committee.history()).filter(|history| history != committee.id()),
-        version: env!("CARGO_PKG_VERSION").to_owned(),
-        rules: committee.rules().clone(),
-        era: committee.era(),
-        warnings: vec![WHY.into()],
-        ..Status::default()
-    }
+    Status { warnings: vec![WHY.into()], ..Status::bare(hearing.me, &committee, &committee) }
 }
 
 async fn take_proof(

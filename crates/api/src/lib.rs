@@ -24,6 +24,7 @@ mod routes;
 mod server;
 mod shards;
 mod source;
+mod space;
 mod stalls;
 mod state;
 mod ticker;
@@ -41,4 +42,5 @@ pub use routes::{
 pub use server::{Lease, Leases, Peer, serve, serve_within};
 pub use shards::{Outline, Shards, Window};
 pub use source::{Desk, Source};
+pub use space::SpaceWatch;
 pub use state::Api;

@@ -34,6 +34,10 @@ fn register<M: Collector + Clone + 'static>(to: &Registry, metric: prometheus::R
     metric
 }
 
+fn whole(value: u64) -> Option<f64> {
+    Some(value as f64)
+}
+
 fn seconds(us: u64) -> f64 {
     us as f64 / 1e6
 }
@@ -115,10 +119,25 @@ impl Totals {
     }
 }
 
+/// Those that mean the same on a follower.
+#[rustfmt::skip]
+pub fn common_readings(status: &Status) -> [Reading; 8] {
+    let Status { disk, node, process, .. } = status;
+    [
+        ("lattice_era", "Handovers of seats, keys, shards, stakes or rules since the genesis.", whole(status.era)),
+        ("lattice_forked", "1 if the node holds certificates of a rival history.", whole(status.fork.is_some().into())),
+        ("lattice_damaged", "1 while damage in the data folder awaits repair.", whole(status.damage.is_some().into())),
+        ("lattice_damage_found_total", "Times that damage was found in the data folder.", whole(node.damage_found)),
+        ("lattice_disk_free_bytes", "Free space for the data folder.", disk.and_then(|it| whole(it.free_bytes))),
+        ("lattice_disk_reserve_bytes", "The free space below which the node warns.", disk.and_then(|it| whole(it.reserve_bytes))),
+        ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
+        ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
+    ]
+}
+
 #[rustfmt::skip]
 fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> Vec<Reading> {
     let Status { rules, node, lane, process, .. } = status;
-    let whole = |value: u64| Some(value as f64);
     // Until the node has caught up, its ledger is an old one, or the genesis.
     let own = status.ready.then_some(own);
     vec![
@@ -145,13 +164,9 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_snapshots_installed_total", "Snapshots taken from peers to catch up.", whole(node.snapshots_installed)),
         ("lattice_data_bytes", "The size of the data folder.", data_bytes.and_then(whole)),
         ("lattice_missing_verdicts", "Old verdicts that the node has yet to fetch.", whole(status.missing_verdicts)),
-        ("lattice_damaged", "1 while damage in the data folder awaits repair.", whole(status.damage.is_some().into())),
-        ("lattice_damage_found_total", "Times that damage was found in the data folder.", whole(node.damage_found)),
-        ("lattice_forked", "1 if the node holds certificates of a rival history.", whole(status.fork.is_some().into())),
         ("lattice_pending_entries", "Own and clients' entries that are not final yet.", whole(node.entries_pending)),
         ("lattice_open_blocks", "Blocks without a verdict.", whole(status.open_blocks as u64)),
         ("lattice_open_disputes", "Disputes without a verdict.", whole(status.open_disputes as u64)),
-        ("lattice_era", "Handovers of seats, keys, shards, stakes or rules since the genesis.", whole(status.era)),
         ("lattice_pending_motions", "Motions that are not in force yet.", whole(status.pending_motions as u64)),
         ("lattice_validators", "Validators in the network.", whole(rules.validators.into())),
         ("lattice_shards", "Shards in the network, with those that are retired.", whole(rules.shards.into())),
@@ -179,8 +194,6 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_lane_crashes_total", "Executor workers that crashed or hung.", whole(lane.crashes)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
         ("lattice_last_turn_seconds", "Time since the node's loop last turned.", Some(process.last_turn_ms as f64 / 1e3)),
-        ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
-        ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
         ("process_cpu_seconds_total", "The process's CPU time, without its workers'.", Some(seconds(process.cpu_us))),
     ]
 }
@@ -194,7 +207,12 @@ pub(crate) fn of_validator(
     let own = &ValidatorEntry::among(validators, status.validator);
     let vacant = validators.iter().filter(|it| it.vacant).count() as f64;
     let vacant = ("lattice_vacant_seats", "Seats that have no operator.", Some(vacant));
-    let mut scrape = Scrape::of(readings(status, own, data_bytes).into_iter().chain([vacant]));
+    let mut scrape = Scrape::of(
+        readings(status, own, data_bytes)
+            .into_iter()
+            .chain([vacant])
+            .chain(common_readings(status)),
+    );
     let by_flag = |name, help| scrape.gauges(name, help, &["flag"]);
     let own_flags = by_flag("lattice_own_flag", "1 if this validator has the flag.");
     let flagged = by_flag("lattice_flagged_validators", "Validators that have the flag.");

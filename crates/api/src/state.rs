@@ -13,6 +13,7 @@ use crate::{
     recent::Recent,
     shards::Shards,
     source::{Desk, Shares, Source},
+    space::SpaceWatch,
     stalls,
     wire::{
         ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
@@ -45,6 +46,7 @@ pub struct Shared {
     shares: Arc<Shares>,
     pub(crate) totals: Totals,
     lane: Arc<LaneStats>,
+    space: SpaceWatch,
     dropped_log_lines: fn() -> u64,
     started: Instant,
     last_final: Mutex<Option<Instant>>,
@@ -72,6 +74,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         shares: Shares::new(limits::VALIDATOR),
         totals: Totals::default(),
         lane,
+        space: SpaceWatch::default(),
         dropped_log_lines,
         started: Instant::now(),
         last_final: Mutex::default(),
@@ -82,6 +85,7 @@ pub fn follow(node: Handle, lane: Arc<LaneStats>, dropped_log_lines: fn() -> u64
         producer_keys: Mutex::default(),
         first_sent: Mutex::default(),
     });
+    api.space.start(api.node.archive().clone());
     tokio::spawn(api.clone().record(heights, shown_us));
     api
 }
@@ -292,21 +296,15 @@ impl Shared {
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
         let status = Status {
-            validator: self.node.validator(),
-            name: committee.genesis().name.clone(),
-            network: *committee.id(),
-            history: Some(*committee.history()).filter(|history| history != committee.id()),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
             rules: history.ledger().rules().clone(),
-            era: history.succession().current().era(),
             pending_motions: MotionEntry::count(history.ledger()),
             ready: self.node.is_ready(),
-            warnings: Vec::new(),
             wait: self.node.wait(),
             departure: self.node.departure(),
             roster: self.node.roster(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
+            disk: self.space.latest(),
             overload: overload::describe(
                 history.ledger(),
                 lock(&self.turned_away).map(|at| at.elapsed()),
@@ -328,7 +326,7 @@ impl Shared {
                 (self.dropped_log_lines)(),
             ),
             margin,
-            upstreams: Vec::new(),
+            ..Status::bare(self.node.validator(), committee, history.succession().current())
         };
         Status { warnings: status.diagnose(), ..status }
     }

@@ -14,7 +14,7 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 use lattice_api::{
-    Leases, Proved, Source,
+    Leases, Proved, Source, SpaceWatch,
     following::UpstreamState,
     limits::Allowance,
     wire::{ErrorBody, ErrorCode},
@@ -40,6 +40,7 @@ pub struct Follower {
     pub(crate) id: u64,
     pub(crate) upstreams: Vec<Upstream>,
     pub(crate) archive: Archive,
+    pub(crate) space: SpaceWatch,
     pub(crate) started: Instant,
     pub(crate) forwarded: Leases,
     /// It has had all that was final at some moment since it started, or last stalled.
@@ -72,6 +73,7 @@ impl Follower {
             id: rand::random(),
             upstreams: upstreams.iter().map(|url| Upstream::new(url)).collect(),
             archive: vault.archive.clone(),
+            space: SpaceWatch::default(),
             started: Instant::now(),
             forwarded: Leases::new(FORWARDED),
             has_caught_up: AtomicBool::new(false),
@@ -88,6 +90,7 @@ impl Follower {
 
     /// Follows until the disk fails.
     pub async fn run(self: Arc<Self>) -> StoreError {
+        self.space.start(self.archive.clone());
         let polls = self.upstreams.iter().map(|upstream| polling::poll(&self, upstream).boxed());
         let tasks =
             polls.chain([upkeep::keep_up(&self).boxed(), horizon::watch(&self).map(Ok).boxed()]);

@@ -2,32 +2,27 @@
 
 use lattice_api::{
     following::UpstreamState,
-    metrics::Scrape,
+    metrics::{Scrape, common_readings},
     wire::{Status, word},
 };
 
 #[rustfmt::skip]
-fn readings(status: &Status) -> [(&'static str, &'static str, f64); 13] {
+fn readings(status: &Status) -> [(&'static str, &'static str, f64); 7] {
     let Status { node, process, .. } = status;
     [
         ("lattice_ready", "1 while the follower has the newest height.", status.ready.into()),
         ("lattice_height", "The last height that it serves.", status.height as f64),
-        ("lattice_era", "Handovers since the genesis.", status.era as f64),
         ("lattice_finality_lag_seconds", "Time since it showed a new height, or since the start.", node.final_age_us as f64 / 1e6),
         ("lattice_served_verdicts", "Verdicts that it serves.", status.verdict_count as f64),
         ("lattice_missing_verdicts", "Verdicts that it has yet to fetch.", status.missing_verdicts as f64),
-        ("lattice_damaged", "1 while damage in the data folder awaits repair.", status.damage.is_some().into()),
-        ("lattice_damage_found_total", "Times that damage was found among the verdicts.", node.damage_found as f64),
-        ("lattice_forked", "1 if it holds a certificate of a rival history.", status.fork.is_some().into()),
         ("lattice_last_turn_seconds", "How long the write under way has taken.", process.last_turn_ms as f64 / 1e3),
-        ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", process.log_lines_dropped as f64),
-        ("lattice_peak_resident_bytes", "The most memory that the process has held.", process.peak_rss_bytes as f64),
         ("process_cpu_seconds_total", "The process's CPU time.", process.cpu_us as f64 / 1e6),
     ]
 }
 
 pub fn of_follower(status: &Status) -> Scrape {
-    let scrape = Scrape::of(readings(status).map(|(name, help, value)| (name, help, Some(value))));
+    let own = readings(status).map(|(name, help, value)| (name, help, Some(value)));
+    let scrape = Scrape::of(own.into_iter().chain(common_readings(status)));
     let states = scrape.gauges(
         "lattice_upstream_state",
         "1 for each upstream's state.",

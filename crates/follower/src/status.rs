@@ -4,7 +4,7 @@ use crate::{follower::Follower, upstream::Upstream};
 use lattice_api::{
     Source,
     following::UpstreamState,
-    wire::{ErrorCode, ProcessStatus, Status},
+    wire::{DiskSpace, ErrorCode, ProcessStatus, Status},
 };
 use lattice_node::Stats;
 use lattice_store::NO_SEAT;
@@ -15,15 +15,9 @@ impl Follower {
         let (genesis, committee) = (held.succession.first(), held.succession.current());
         let (header, doubt) = (held.header(), self.doubt(&held));
         let mut status = Status {
-            validator: NO_SEAT,
-            name: genesis.genesis().name.clone(),
-            network: *genesis.id(),
-            history: Some(*genesis.history()).filter(|history| history != genesis.id()),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
-            rules: committee.rules().clone(),
-            era: committee.era(),
             ready: doubt.is_none(),
             damage: Self::lost_handovers(&held).or_else(|| self.archive.damage()),
+            disk: self.space.latest(),
             fork: self.fork(&held),
             height: header.height,
             time_us: header.time_us,
@@ -43,7 +37,7 @@ impl Follower {
                 (self.dropped_log_lines)(),
             ),
             upstreams: self.upstreams.iter().map(Upstream::status).collect(),
-            ..Status::default()
+            ..Status::bare(NO_SEAT, genesis, committee)
         };
         let lag = doubt.filter(|doubt| doubt.code == ErrorCode::CatchingUp);
         status.warnings = warnings(&status, lag.map(|lag| lag.error));
@@ -60,6 +54,7 @@ fn warnings(status: &Status, lag: Option<String>) -> Vec<String> {
         }),
         status.damage.as_ref().map(|damage| format!("{damage}; the follower is repairing it, but its disk may be failing")),
         lag,
+        status.disk.and_then(DiskSpace::warning),
     ];
     let upstreams = status.upstreams.iter().enumerate().map(|(index, upstream)| {
         let trouble = match upstream.state {

@@ -17,7 +17,7 @@ pub use holes::Page;
 pub use proved_page::ProvedPage;
 pub use repair::Lack;
 
-use crate::{DataFile, Disk, Note, StoreError};
+use crate::{DataFile, Disk, Note, Space, StoreError};
 use flushed::{Flushed, Row};
 use holes::Hole;
 use lattice_protocol::{
@@ -155,6 +155,11 @@ impl Archive {
     pub fn disk_bytes(&self) -> Result<u64, StoreError> {
         let disk = &self.0.flushed.tree.0;
         DataFile::ALL.iter().map(|&file| disk.len(file).map_err(StoreError::io(file))).sum()
+    }
+
+    /// Of the file system that holds the data folder.
+    pub fn disk_space(&self) -> Option<Space> {
+        self.0.flushed.tree.0.space()
     }
 
     pub fn len(&self) -> u64 {

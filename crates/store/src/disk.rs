@@ -50,6 +50,13 @@ impl fmt::Display for DataFile {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// Without what is reserved for root.
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
 /// Every [`DataFile`] exists, and is empty at first. Until a file is synced, a power cut may keep
 /// any subset of the 512-byte sectors written to it. After a failed sync they may stay readable
 /// and never reach the disk, whatever later syncs say.
@@ -65,6 +72,10 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn in_background(&self, job: Box<dyn FnOnce() + Send>);
     /// Whom the folder's label named when it was opened.
     fn label(&self) -> Option<Owner> {
+        None
+    }
+    /// Of the file system that holds the files, if one does.
+    fn space(&self) -> Option<Space> {
         None
     }
 }

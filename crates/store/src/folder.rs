@@ -6,7 +6,7 @@ mod view;
 pub use label::label_folder;
 pub use view::{FolderView, Ownership};
 
-use crate::{DataFile, Disk, Owner, StoreError};
+use crate::{DataFile, Disk, Owner, Space, StoreError};
 use label::{FolderLabel, LABEL};
 use std::{
     fs::{self, File, TryLockError},
@@ -96,6 +96,14 @@ impl Disk for FolderDisk {
 
     fn label(&self) -> Option<Owner> {
         self.label
+    }
+
+    fn space(&self) -> Option<Space> {
+        let system = rustix::fs::fstatvfs(&self.files[DataFile::Verdicts as usize]).ok()?;
+        let [free_bytes, total_bytes] =
+            [system.f_bavail, system.f_blocks].map(|blocks| blocks.saturating_mul(system.f_frsize));
+        // One without a limit, such as ramfs, has no size.
+        (total_bytes > 0).then_some(Space { free_bytes, total_bytes })
     }
 }
 

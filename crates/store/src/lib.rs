@@ -16,7 +16,7 @@ mod sealed;
 mod signing;
 
 pub use archive::{Archive, Lack, Latest, Page, ProvedPage};
-pub use disk::{DataFile, Disk};
+pub use disk::{DataFile, Disk, Space};
 pub use error::StoreError;
 pub use folder::{FolderDisk, FolderView, Ownership, label_folder};
 pub use handovers::{Known, StoredSuccession};

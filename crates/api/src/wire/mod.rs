@@ -26,7 +26,7 @@ pub use state::{
     AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,
     ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,
 };
-pub use status::{Health, HealthReport, Margin, ProcessStatus, Side, Status};
+pub use status::{DiskSpace, Health, HealthReport, Margin, ProcessStatus, Side, Status};
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
 pub(crate) use warnings::{FROZEN_MS, STALLED_MS};
 

@@ -1,15 +1,19 @@
 //! What a node says about itself.
 
 use crate::following::UpstreamStatus;
+use bytesize::ByteSize;
 use lattice_execution::LaneFigures;
 use lattice_node::{Departure, Fork, Outdated, RosterState, Stats, Wait};
-use lattice_protocol::{Digest, Rules, ValidatorId};
+use lattice_protocol::{Committee, Digest, Rules, ValidatorId};
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::{
+    fmt,
+    time::{Duration, Instant},
+};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -85,6 +89,9 @@ pub struct Status {
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.
     pub damage: Option<String>,
+    /// Of the data folder's file system, as measured in the last 20 s. Null if it has no size.
+    #[serde(default)]
+    pub disk: Option<DiskSpace>,
     /// Set while blocks come faster than they get their verdicts, with the signs of that.
     #[serde(default)]
     pub overload: Option<String>,
@@ -120,8 +127,50 @@ pub struct Status {
 }
 
 impl Status {
+    /// With only what the genesis and the committee in force say.
+    pub fn bare(validator: ValidatorId, first: &Committee, current: &Committee) -> Self {
+        Self {
+            validator,
+            name: first.genesis().name.clone(),
+            network: *first.id(),
+            history: Some(*first.history()).filter(|history| history != first.id()),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            rules: current.rules().clone(),
+            era: current.era(),
+            ..Self::default()
+        }
+    }
+
     pub fn is_follower(&self) -> bool {
         !self.upstreams.is_empty()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// With less free, the node warns. It is 5 GB or a tenth of the data folder, whichever is more,
+    /// but at most a tenth of the disk.
+    pub reserve_bytes: u64,
+}
+
+impl DiskSpace {
+    pub fn warning(self) -> Option<String> {
+        (self.free_bytes < self.reserve_bytes).then(|| {
+            format!(
+                "the disk is nearly full, with {self}: make room or enlarge it, since the node \
+                 stops when it is full"
+            )
+        })
+    }
+}
+
+impl fmt::Display for DiskSpace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [free, total] =
+            [self.free_bytes, self.total_bytes].map(|it| ByteSize(it).display().si());
+        write!(f, "{free} of {total} free")
     }
 }
 

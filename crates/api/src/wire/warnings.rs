@@ -1,6 +1,6 @@
 //! What is wrong with a node, in words that tell its operator what to do.
 
-use super::{Health, Status};
+use super::{DiskSpace, Health, Status};
 use crate::history::may_be_left_behind;
 use lattice_node::{Outdated, RosterState, Wait};
 
@@ -67,6 +67,7 @@ impl Status {
             }),
             self.standstill(),
             self.mismatch.clone(),
+            self.disk.and_then(DiskSpace::warning),
             self.slow_disk(),
             // While nothing becomes final, blocks pile up however many lanes there are.
             self.overload.clone().filter(|_| self.standstill().is_none()),

@@ -7,4 +7,5 @@ mod limits;
 mod network;
 mod public;
 mod refusals;
+mod space;
 mod verdicts;

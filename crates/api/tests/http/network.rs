@@ -12,7 +12,7 @@ use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
     ValidatorId,
 };
-use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk};
+use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, Space};
 use std::{
     collections::VecDeque,
     io,
@@ -28,6 +28,7 @@ use tokio::{net::TcpListener, sync::mpsc, task::JoinHandle};
 
 pub const SEED: u64 = 7;
 const ANY_PORT: &str = "127.0.0.1:0";
+const VOLUME_GB: u64 = 100;
 pub const VALIDATORS: ValidatorId = 4;
 
 struct Greeter {
@@ -93,6 +94,7 @@ impl Socket for Cable {
 struct Volume {
     disk: Arc<MemoryDisk>,
     is_hung: Arc<AtomicBool>,
+    free_gb: Arc<AtomicU64>,
 }
 
 impl Disk for Volume {
@@ -127,11 +129,18 @@ impl Disk for Volume {
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         self.disk.in_background(job);
     }
+
+    fn space(&self) -> Option<Space> {
+        let [free_bytes, total_bytes] =
+            [self.free_gb.load(Ordering::Relaxed), VOLUME_GB].map(|gb| gb * 1_000_000_000);
+        Some(Space { free_bytes, total_bytes })
+    }
 }
 
 pub struct Member {
     /// Holds up only the length of a file that the node's loop does not read.
     pub is_hung: Arc<AtomicBool>,
+    pub free_gb: Arc<AtomicU64>,
     pub client: Client,
     pub address: SocketAddr,
     pub handle: Handle,
@@ -178,12 +187,17 @@ impl Member {
             under_way: VecDeque::new(),
         };
         let (disk, is_hung) = (Arc::new(MemoryDisk::new()), Arc::<AtomicBool>::default());
+        let free_gb = Arc::new(AtomicU64::new(VOLUME_GB));
         let (handle, node) = lattice_node::start(Setup {
             keyring: None,
             found: None,
             committee: committee.clone(),
             secret: Secret::test_validator(SEED, me),
-            disk: Arc::new(Volume { disk: disk.clone(), is_hung: is_hung.clone() }),
+            disk: Arc::new(Volume {
+                disk: disk.clone(),
+                is_hung: is_hung.clone(),
+                free_gb: free_gb.clone(),
+            }),
             signing,
             socket: Box::new(cable),
             tap: None,
@@ -200,6 +214,7 @@ impl Member {
         let client = Client::new(&format!("http://{address}"));
         Self {
             is_hung,
+            free_gb,
             client,
             address,
             handle,
