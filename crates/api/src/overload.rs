@@ -8,10 +8,16 @@ const OLD_US: u64 = 30_000_000;
 /// Longer than any `Retry-After`, so the warning does not flicker between a client's tries.
 const LATELY: Duration = Duration::from_secs(15);
 
-/// Whether bad blocks hold half of the shard's places or more (E1). More lanes would not help it.
-pub fn is_held(ledger: &Ledger, shard: u16) -> bool {
-    let open = ledger.open_blocks().filter(|it| it.block.shard == shard && it.dispute().is_none());
-    ledger.free_places(shard) + open.count() <= OWN_PLACES / 2
+/// The shards of which bad blocks hold half of the places or more (E1). More lanes would not help them.
+pub fn held_shards(ledger: &Ledger) -> impl Iterator<Item = u16> {
+    let mut undisputed = vec![0; ledger.rules().shards.into()];
+    for open in ledger.open_blocks().filter(|open| open.dispute().is_none()) {
+        undisputed[usize::from(open.block.shard)] += 1;
+    }
+    let is_held = |&(shard, open): &(u16, usize)| {
+        open <= OWN_PLACES / 2 && ledger.used_places(shard) >= open + OWN_PLACES / 2
+    };
+    (0..).zip(undisputed).filter(is_held).map(|(shard, _)| shard)
 }
 
 /// `turned_away` is how long ago this node last answered `busy` to a shard that was not held.
@@ -21,7 +27,7 @@ pub fn describe(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String
 }
 
 fn holds(ledger: &Ledger) -> Option<String> {
-    let mut held = (0..ledger.rules().shards).filter(|&shard| is_held(ledger, shard));
+    let mut held = held_shards(ledger);
     let shards = match (held.next()?, held.count()) {
         (first, 0) => format!("shard {first} is"),
         (first, more) => format!("shard {first} and {more} more are"),

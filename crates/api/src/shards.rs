@@ -4,7 +4,7 @@
 use crate::{
     history::Proved,
     limits::LATEST_OF_SHARD,
-    overload::is_held,
+    overload::held_shards,
     wire::{ErrorBody, ShardDetail, ShardEntry, ShardList, ShardState},
 };
 use lattice_ledger::{AlarmRecord, Ledger};
@@ -133,10 +133,10 @@ fn shard_of(alarm: &AlarmRecord) -> Option<u16> {
 fn states(ledger: &Ledger) -> Vec<ShardState> {
     let bare = |shard| ShardState {
         retired: ledger.retired_shards().contains(&shard),
-        held: is_held(ledger, shard),
         ..ShardState::default()
     };
     let mut states = Vec::from_iter((0..ledger.rules().shards).map(bare));
+    held_shards(ledger).for_each(|shard| states[usize::from(shard)].held = true);
     for open in ledger.open_blocks() {
         let state = &mut states[usize::from(open.block.shard)];
         state.open_blocks += 1;

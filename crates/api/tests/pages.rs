@@ -98,6 +98,8 @@ async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
     assert_says(&html, &["Shard 0 is held for bad blocks"], &["add lanes", "status good"]);
     let warnings = network.client(0).status().await.unwrap().warnings.join("\n");
     assert_says(&warnings, &["shard 0 is held for bad blocks"], &["add lanes"]);
+    let shards = network.client(0).shards().await.unwrap().shards;
+    assert!(shards.iter().all(|it| it.state.unwrap().held == (it.shard == 0)), "{shards:?}");
 }
 
 #[tokio::test]

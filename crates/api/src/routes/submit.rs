@@ -40,7 +40,7 @@ pub async fn submit_block(
 ) -> Result<Receipt, ErrorBody> {
     let answer = confirmed(&api, |deadline| take_block(&api, block, deadline)).await;
     if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy)
-        && !overload::is_held(&api.node.settled().ledger, block.message.shard)
+        && overload::held_shards(&api.node.settled().ledger).all(|it| it != block.message.shard)
     {
         api.note_turned_away();
     }

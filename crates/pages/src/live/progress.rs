@@ -12,11 +12,19 @@ use maud::{Markup, html};
 
 /// Of a list of validators, so many are named.
 const NAMED: usize = 60;
+/// An overloaded network has thousands open.
+const ROWS: usize = 200;
 
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
         Content::live(html! {
-            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, None, usize::MAX)) }
+            section #waiting {
+                h2 { "Open blocks, oldest first" }
+                (oldest(&api, &history, None, ROWS))
+                @if let more @ 1.. = history.ledger().open_blocks().len().saturating_sub(ROWS) {
+                    p.muted { "And " (more) " more. Each " a href="/shards" { "shard" } "'s page lists all of its own." }
+                }
+            }
         })
     });
     frame(&api, "Open blocks", content)
