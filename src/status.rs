@@ -205,6 +205,14 @@ impl fmt::Display for Overview {
             lane.checked, lane.repeated, lane.misexecuted, lane.withheld
         );
         writeln!(f, "lane       {executed} executed ({doubts}), {queued} queued{lanes}")?;
+        let (fetched, failed, awaited) = (lane.fetched, lane.fetch_errors, lane.awaiting_data);
+        if (fetched, failed, awaited) != (0, 0, 0) {
+            let each_ms = lane.fetch_us.div_ceil(fetched.max(1) * 1000);
+            writeln!(
+                f,
+                "data       {fetched} fetched in {each_ms} ms each, {failed} tries failed, {awaited} awaited"
+            )?;
+        }
         writeln!(
             f,
             "reports    {} guarded, {} with a corrected ratio",
@@ -251,6 +259,13 @@ mod tests {
     fn a_silent_lane_says_why() {
         let text = printed(|status| status.lane.fault = Some(Fault::Unreproduced));
         assert!(text.contains("withholding reports: this machine cannot reproduce"), "{text}");
+    }
+
+    #[test]
+    fn fetches_get_a_row_only_if_there_are_any() {
+        let text = printed(|it| (it.lane.fetched, it.lane.fetch_us) = (10, 140_000));
+        assert!(text.contains("\ndata       10 fetched in 14 ms each, 0 tries failed"), "{text}");
+        assert!(!printed(|_| {}).contains("\ndata "));
     }
 
     #[test]

@@ -115,7 +115,8 @@ pub struct Status {
     /// more than once (`checked`), `withheld` and `misexecuted`, tries `repeated` after an error, and
     /// `crashes`, with the `last_crash`. It counts `readings` and `guarded` reports, and those of the latter
     /// whose ratio was `corrected`. Of `busy_us`, `check_us` went to checks; `cpu_ns` includes probes.
-    /// `fault`, `queue_depth`, `ratio_ppm` and `probe_ns` are as they are now.
+    /// It counts blocks whose data was `fetched`, in `fetch_us` together, and `fetch_errors`.
+    /// `fault`, `queue_depth`, `awaiting_data`, `ratio_ppm` and `probe_ns` are as they are now.
     #[schema(value_type = Object)]
     pub lane: LaneFigures,
     pub process: ProcessStatus,
