@@ -50,16 +50,34 @@ impl Database {
         file: DataFile,
         decode: impl FnOnce(&[u8]) -> Option<T>,
     ) -> Result<(Self, T), StoreError> {
+        let opened = Self::open_if_made(disk, file, decode)?;
+        opened.ok_or_else(|| StoreError::corrupt(file, "it is empty"))
+    }
+
+    /// The same, but `None` if it has no commit, as when the node was stopped while making it.
+    pub fn open_if_made<T>(
+        disk: Arc<dyn Disk>,
+        file: DataFile,
+        decode: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Result<Option<(Self, T)>, StoreError> {
         let sealed = Sealed::new(disk, file);
+        if sealed.is_blank() {
+            return Ok(None);
+        }
         if !sealed.is_long_enough() {
             return Err(StoreError::corrupt(file, "it is cut short"));
         }
         let database =
             Self::over(attempt(&sealed, || Ok(Deferred::repair(sealed.clone())?))?, sealed)?;
+        if database.read(|tables| Ok(tables.list_tables()?.next().is_none()))? {
+            return Ok(None);
+        }
         let checkpoint = database.read(|tables| {
             Ok(tables.open_table(CHECKPOINT)?.get(())?.and_then(|found| decode(found.value())))
         })?;
-        Ok((database, checkpoint.ok_or_else(|| StoreError::corrupt(file, "it has no checkpoint"))?))
+        let checkpoint =
+            checkpoint.ok_or_else(|| StoreError::corrupt(file, "it has no checkpoint"))?;
+        Ok(Some((database, checkpoint)))
     }
 
     fn over(backend: Deferred, sealed: Sealed) -> Result<Self, StoreError> {

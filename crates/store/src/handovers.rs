@@ -106,9 +106,8 @@ impl StoredSuccession {
         let mut succession = Self::empty(Arc::new(shelf));
         let opened = succession.resume().and_then(|()| succession.read_on());
         let damage = opened.as_ref().err().map(StoreError::to_string);
-        let has_index = succession.shelf.has_index_file();
         succession.rebuild_after(opened)?;
-        if has_index && !succession.shelf.is_given_up(succession.end) {
+        if !succession.shelf.is_given_up(succession.end) {
             damage.inspect(|damage| tracing::error!("{damage}"));
         }
         Ok(succession)
@@ -121,8 +120,8 @@ impl StoredSuccession {
     }
 
     fn resume(&mut self) -> Result<(), StoreError> {
-        let Checkpoint { seating, milestones, end } =
-            self.shelf.open_index(|checkpoint: &Checkpoint| checkpoint.seating.era)?;
+        let checkpoint = self.shelf.open_index(|checkpoint: &Checkpoint| checkpoint.seating.era)?;
+        let Some(Checkpoint { seating, milestones, end }) = checkpoint else { return Ok(()) };
         // This also shows that the index is of this file, and of this network.
         self.last = Some(Arc::new(self.shelf.handover(seating.era - 1)?));
         if !self.shelf.copy_up_to(seating.era - 1, end)? {

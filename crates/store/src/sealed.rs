@@ -140,6 +140,13 @@ impl Sealed {
         Ok(self.disk()?.len(self.file)? / (SECTORS_A_PAGE * SECTOR as u64))
     }
 
+    /// Whether redb has yet to write its magic number, which is the last step of making a file.
+    pub fn is_blank(&self) -> bool {
+        let mut magic = [0; 8];
+        self.disk.len(self.file).is_ok_and(|len| len == 0)
+            || (self.unseal(PAGE as u64, &mut magic).is_ok() && magic == [0; 8])
+    }
+
     pub fn is_long_enough(&self) -> bool {
         let mut least = [0; 8];
         self.unseal(0, &mut least).is_ok()

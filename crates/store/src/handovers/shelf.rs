@@ -80,11 +80,14 @@ impl Shelf {
         Self { disk, copy, genesis, index, most_listed, damage, unlisted_damage }
     }
 
-    /// Returns the index's checkpoint, of which `count` says how many handovers it covers.
-    pub fn open_index<T: DeserializeOwned>(&self, count: fn(&T) -> u64) -> Result<T, StoreError> {
+    /// Returns the checkpoint, if an index was made. `count` says how many handovers that covers.
+    pub fn open_index<T: DeserializeOwned>(
+        &self,
+        count: fn(&T) -> u64,
+    ) -> Result<Option<T>, StoreError> {
         let decode = |bytes: &[u8]| postcard::from_bytes(bytes).ok();
-        let (index, checkpoint) = Database::open(self.disk.clone(), INDEX, decode)?;
-        *self.index.write() = Some((index, count(&checkpoint)));
+        let (index, checkpoint) = Database::open_if_made(self.disk.clone(), INDEX, decode)?.unzip();
+        *self.index.write() = index.zip(checkpoint.as_ref().map(count));
         Ok(checkpoint)
     }
 
@@ -303,11 +306,6 @@ impl Shelf {
             cursor = next;
         }
         KeyUse::Never
-    }
-
-    /// Whether an index was ever written.
-    pub fn has_index_file(&self) -> bool {
-        self.disk.len(INDEX).is_ok_and(|len| len > 0)
     }
 
     /// The latest `most` eras before `era` whose handovers changed the seat's keys, oldest first.

@@ -113,6 +113,29 @@ fn a_power_cut_or_a_failed_sync_at_any_operation_loses_nothing_that_was_saved_or
     }
 }
 
+fn errors_logged_by_opening(disk: MemoryDisk) -> String {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let errors = tracing_subscriber::fmt().with_max_level(tracing::Level::ERROR);
+    let subscriber = errors.with_writer(log.reopen().unwrap()).finish();
+    tracing::subscriber::with_default(subscriber, || open(&disk.into()).unwrap());
+    std::fs::read_to_string(log).unwrap()
+}
+
+#[test]
+fn no_kill_or_power_cut_is_logged_as_damage_but_rot_is() {
+    for cut in 0..=whole_disk().operations() {
+        let disk = Arc::new(MemoryDisk::new());
+        disk.fail_after(cut);
+        _ = open(&disk).and_then(|mut stored| complete(&mut stored, drop));
+        for left in (0..4).map(|seed| disk.crash(4 * cut + seed)).chain([disk.copy()]) {
+            assert_eq!(errors_logged_by_opening(left), "", "cut {cut}");
+        }
+    }
+    let rotten = whole_disk().copy();
+    rotten.write_at(DataFile::HandoverIndex, 4700, b"rot").unwrap();
+    assert!(errors_logged_by_opening(rotten).contains("damaged"));
+}
+
 #[test]
 fn damage_anywhere_is_found_and_leaves_a_true_start_that_can_be_added_to() {
     let whole = whole_disk();
