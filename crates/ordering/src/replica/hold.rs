@@ -105,6 +105,7 @@ impl Replica {
     }
 
     pub(super) fn end_hold_if_due(&mut self, now: Instant) {
+        self.watch_for_stalls(now);
         self.tell_of_straying_if_due(now);
         let Some(until) = self.hold.until else { return };
         let until = self.hold.shortened(until, self.peers_needed());

@@ -53,6 +53,13 @@ impl Replica {
         self.send(to, Message::Ask { nonce: self.asking.nonce, progress: self.progress() });
     }
 
+    /// Rule H3: held batches may have outrun all that a witness has to show.
+    fn ask_beyond_start(&mut self, to: Vec<ValidatorId>, now: Instant) {
+        self.asking.date_questions(now);
+        let progress = self.held_votes.progress_before().unwrap_or(self.progress());
+        self.send(to, Message::Ask { nonce: self.asking.nonce, progress });
+    }
+
     fn is_still(&self, now: Instant) -> bool {
         now - self.timeouts.view_began() >= STILL_AFTER
     }
@@ -63,10 +70,7 @@ impl Replica {
         }
         if self.rejoin.is_asking(self.progress()) || self.is_holding() {
             let peers = self.peers_to_ask();
-            self.asking.date_questions(now);
-            // Rule H3: held batches may have outrun all that a witness has to show.
-            let progress = self.held_votes.progress_before().unwrap_or(self.progress());
-            self.send(peers, Message::Ask { nonce: self.asking.nonce, progress });
+            self.ask_beyond_start(peers, now);
             self.asking.rounds += 1;
             self.asking.next = now + ASK_RETRY.after(self.asking.rounds);
         } else if self.is_still(now) {
@@ -122,6 +126,10 @@ impl Replica {
             Some(left) => Credence::Holding { left_ms: left.as_millis() as u16 },
         };
         self.send(vec![from], Message::Answer { nonce, progress, certificates, credence, mark });
+        // A witness could otherwise join on the laggards' word, and vote with them until our next round.
+        if self.is_holding() && !self.hold.has_heard(from) {
+            self.ask_beyond_start(vec![from], now);
+        }
     }
 
     pub(super) fn on_answer(

@@ -42,6 +42,15 @@ fn nor_do_they_once_that_third_is_gone_and_they_have_lost_power() {
 }
 
 #[test]
+fn nor_do_they_if_the_laggards_were_only_cut_off() {
+    let story = Story::among(6).pass(20).cut(2, &VOTERS, 11).cut(3, &VOTERS, 11);
+    let story = story.pass(2).back_up(&RESTORED).pass(8).stop(&VOTERS).pass(1);
+    let story =
+        story.restart(&RESTORED, RestoredMachine, 0).restart(&WITNESSES, EmptyFolder, 24).pass(84);
+    assert_eq!(story.heal(&THE_REST).outcome, Outcome::WaitsForEver);
+}
+
+#[test]
 fn a_witness_that_has_its_folder_lets_operators_continue_without_a_loss() {
     let story = Story::with_snapshots_of_a_third().pass(8).stray().restart(&WITNESSES, Kill, 0);
     let summary = story.pass(60).heal(&THE_REST);

@@ -5,7 +5,7 @@
 //! and whoever has heard that from enough of them remembers it too.
 
 use super::super::{Claim, Credence, Replica};
-use crate::{CertifiedBallot, Message};
+use crate::{CertifiedBallot, Message, Progress, timers::LISTENED_FOR};
 use lattice_link::timers::secs;
 use lattice_protocol::{Seats, ValidatorId};
 use std::{
@@ -23,6 +23,10 @@ pub struct Strays {
     peers: (u64, BTreeSet<ValidatorId>),
     /// The view of each one's last vote, for as long as the log may go on from its batches.
     unsuperseded: BTreeMap<ValidatorId, u64>,
+    /// The newest final view, and since when this node knows of it.
+    finalized: Option<(u64, Instant)>,
+    /// The last view in which nothing had become final for as long as restored nodes must listen.
+    stalled_in: u64,
     /// When this node last said so, and the pause after that.
     told: Option<(Instant, Duration)>,
 }
@@ -62,6 +66,20 @@ impl Strays {
 }
 
 impl Replica {
+    pub(super) fn watch_for_stalls(&mut self, now: Instant) {
+        let (Progress { view, finalized, .. }, strays) = (self.progress(), &mut self.hold.strays);
+        strays.finalized.take_if(|(known, _)| *known != finalized);
+        if now - strays.finalized.get_or_insert((finalized, now)).1 >= LISTENED_FOR {
+            strays.stalled_in = view;
+        }
+    }
+
+    /// Then it is none of the laggards that a rival needs, who waited for the restored nodes to join.
+    fn has_seen_the_log_go_on(&self) -> bool {
+        let finalized = self.progress().finalized;
+        self.covering_view().is_some_and(|view| finalized >= view.max(self.hold.strays.stalled_in))
+    }
+
     /// A peer that has joined asks only one at a time, so this answers a question that no one has put.
     pub(super) fn tell_of_straying_if_due(&mut self, now: Instant) {
         let told = self.hold.strays.told;
@@ -79,6 +97,10 @@ impl Replica {
     pub(in crate::replica) fn note_whether_strayed(&mut self, peer: ValidatorId, said: Credence) {
         let (finalized, seats) = (self.progress().finalized, self.committee.seats());
         self.hold.strays.note(peer, said, finalized, self.certificates.notarization());
+        // Or exactly a third could halt a healthy network with a lie.
+        if self.has_seen_the_log_go_on() {
+            self.hold.strays.unsuperseded.clear();
+        }
         let is_known = self.claim.awaits_finalization() && self.joined().is_none();
         if is_known || !self.hold.strays.are_too_many(seats) {
             return;

@@ -163,6 +163,14 @@ impl Stage {
         }
     }
 
+    /// Whatever becomes final meanwhile.
+    fn play_on_until(&mut self, second: u32) {
+        while self.step < second * STEPS_A_SECOND {
+            self.play_until(second);
+            self.replaced_in = None;
+        }
+    }
+
     /// What a node does with its replica. Only one that holds the lost finalization can tell a rival.
     fn turn(&mut self, id: ValidatorId) {
         let (now, mut node) = (self.now(), self.nodes.remove(&id).unwrap());
@@ -296,19 +304,37 @@ fn the_rest_remember_it_if_those_that_have_strayed_are_wiped_or_go_back_again() 
     }
 }
 
-#[test]
-fn no_third_stops_a_hold_by_saying_that_it_has_strayed() {
-    let mut stage = Stage::set(Story { heard_in_second: NEVER, ..PLAIN });
-    stage.play_until(10);
-    let now = stage.now();
+/// All but a quorum lie. No disk has lost anything, so a "rival" is any batch that becomes final.
+fn assert_false_strays_stop_nothing(validators: u16, in_second: u32) {
+    let mut stage = Stage::set(Story { validators, heard_in_second: NEVER, ..PLAIN });
+    stage.play_on_until(in_second);
+    let (now, liars) = (stage.now(), stage.gone_back()..validators);
     for node in stage.nodes.values_mut() {
         let (progress, credence) = (node.progress(), crate::Credence::Strayed { voted: u64::MAX });
         let lie =
             Message::Answer { nonce: 0, progress, certificates: Vec::new(), credence, mark: None };
-        node.receive(3, lie, now);
+        liars.clone().for_each(|liar| node.receive(liar, lie.clone(), now));
     }
-    stage.play_until(40);
-    assert!(stage.replaced_in.is_some());
+    stage.play_on_until(in_second + 2);
+    stage.play_until(in_second + 30);
+    assert!(stage.replaced_in.is_some(), "nothing became final");
+}
+
+#[test]
+fn under_a_third_stops_no_hold_by_saying_that_it_has_strayed() {
+    [4, 5, 7].into_iter().for_each(|validators| assert_false_strays_stop_nothing(validators, 10));
+}
+
+#[test]
+fn exactly_a_third_stops_no_running_network_by_saying_so() {
+    assert_false_strays_stop_nothing(6, 40);
+}
+
+/// The rest hear the same if those disks had gone back, and the newest batches are a rival's.
+#[test]
+#[should_panic(expected = "nothing became final")]
+fn known_issue_exactly_a_third_that_only_says_so_stops_no_hold() {
+    assert_false_strays_stop_nothing(6, 10);
 }
 
 /// None of them is ever up for as long as a hold lasts. Here no disk has lost anything.
