@@ -19,6 +19,8 @@ pub enum Message {
     Canvass(Vec<BlockRef>),
     /// The sender's answers for those blocks, if it has any.
     Unlogged(Vec<Entry>),
+    /// Such an answer, for whose sake the sender has refused a proposal.
+    LeftOut(Entry),
 }
 
 impl Message {

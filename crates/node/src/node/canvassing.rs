@@ -4,7 +4,7 @@ use super::Node;
 use crate::{
     Message, NodeError, canvass::MOST_ANSWERS, chain::State, timers::CANVASSED_AHEAD_FROM,
 };
-use lattice_ledger::speaks_for;
+use lattice_ledger::{Ledger, speaks_for};
 use lattice_protocol::{BlockRef, Entry, ValidatorId};
 use tokio::time::Instant;
 
@@ -15,7 +15,8 @@ impl Node {
         if round_trip >= CANVASSED_AHEAD_FROM
             && let blocks @ [_, ..] = &Vec::from_iter(state.ledger.soon_given_up())[..]
         {
-            self.canvasses.about(state.digest, blocks, round_trip, now);
+            let missing = |blocks: &[_]| missing_from(&state.ledger, blocks);
+            self.canvasses.about((state.digest, blocks), missing, round_trip, now);
             self.ask_the_missing(now);
         }
     }
@@ -30,12 +31,13 @@ impl Node {
             return Some(true);
         };
         let (round_trip, committee) = (self.network.link.usual_round_trip(), &self.seat.committee);
-        let canvass = self.canvasses.about(parent.digest, &blocks, round_trip, now);
+        let missing = |blocks: &[_]| missing_from(&parent.ledger, blocks);
+        let canvass = self.canvasses.about((parent.digest, &blocks), missing, round_trip, now);
         let is_left_out =
             |it: &Entry| speaks_for(it, &blocks) && parent.ledger.is_left_out(it, &state.entries);
-        let is_over = canvass.conclude(now);
-        let found = canvass
-            .find_left_out(self.seat.me, is_left_out, |it| committee.verify_entry(it).is_ok());
+        let is_over = canvass.conclude(state.drift.seen, now);
+        let is_signed = |it: &Entry| committee.verify_entry(it).is_ok();
+        let found = self.canvasses.find_left_out(self.seat.me, is_left_out, is_signed);
         self.ask_the_missing(now);
         let Some(answer) = found else { return is_over.then_some(true) };
         if !self.canvasses.may_refuse(state.header.height) {
@@ -45,17 +47,13 @@ impl Node {
         tracing::info!(view, validator, "a proposal would reject a block without an answer for it");
         // Its author may be a liar who shows it only to voters.
         self.author.outbox.add_from_peer(answer, parent.header.time_us);
+        let peers = self.seat.committee.seats().ids().filter(|&id| id != self.seat.me);
+        self.network.send(self.canvasses.whom_to_tell(peers), Message::LeftOut(answer));
         Some(false)
     }
 
     pub(super) fn ask_the_missing(&mut self, now: Instant) {
-        for (parent, blocks) in self.canvasses.each().filter_map(|it| it.take_due_ask(now)) {
-            let Some(ledger) = self.chain.state(&parent).map(|state| &state.ledger) else {
-                continue;
-            };
-            let open = blocks.iter().filter_map(|it| ledger.open_block(it.shard, it.slot));
-            let is_missing = |&id: &_| open.clone().any(|open| open.lacks_report_by(id));
-            let missing = ledger.seats().ids().filter(is_missing).collect();
+        for (missing, blocks) in self.canvasses.take_due_asks(now) {
             self.network.send(missing, Message::Canvass(blocks));
         }
     }
@@ -74,7 +72,19 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn on_unlogged(&mut self, from: ValidatorId, answers: Vec<Entry>) {
-        self.canvasses.each().for_each(|it| it.note_answers(from, answers.clone()));
+    pub(super) fn on_unlogged(&mut self, from: ValidatorId, answers: &[Entry]) {
+        self.canvasses.note_answers(from, answers);
+        self.may_advance |= self.replica.undecided_proposal().is_some();
     }
+
+    pub(super) fn on_left_out(&mut self, from: ValidatorId, answer: Entry) {
+        self.canvasses.note_left_out(from, answer);
+        self.may_advance |= self.replica.undecided_proposal().is_some();
+    }
+}
+
+/// Those who have yet to report on one of `blocks`.
+fn missing_from(ledger: &Ledger, blocks: &[BlockRef]) -> Vec<ValidatorId> {
+    let open = Vec::from_iter(blocks.iter().filter_map(|it| ledger.open_block(it.shard, it.slot)));
+    ledger.seats().ids().filter(|&id| open.iter().any(|open| open.lacks_report_by(id))).collect()
 }

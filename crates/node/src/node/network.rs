@@ -291,13 +291,14 @@ fn is_offer(message: &Message) -> bool {
     matches!(message, Message::Entries(_) | Message::Waiting(_))
 }
 
-/// What passes between all pairs after a start, and a leader's broadcasts. Its prods check the paths
-/// that it needs.
+/// What passes between all pairs after a start or in a canvass, and a leader's broadcasts. Its prods
+/// check the paths that it needs.
 fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
     use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Ticket, Vote};
     match message {
         Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
         Message::Ordering(Certified(_) | Ticket(_) | Vote(_)) => to.len() > 1,
+        Message::Canvass(_) | Message::Unlogged(_) | Message::LeftOut(_) => true,
         _ => false,
     }
 }

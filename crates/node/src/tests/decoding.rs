@@ -96,6 +96,7 @@ pub fn one_of_each_message() -> Vec<Message> {
     let changes = vec![Change::Seat { validator: 1, identity, address }];
     let ordering = [
         ordering::Message::Certified(certified.clone()),
+        ordering::Message::Relay { certified: certified.clone(), relay_to: vec![1, 2] },
         ordering::Message::Prod { kind: VoteKind::Notarize, view: 1 },
         ordering::Message::WantProposal { view: 1 },
         ordering::Message::Mark(ordering::Mark { voted: 1, tag: [2; 16] }),
@@ -117,6 +118,7 @@ pub fn one_of_each_message() -> Vec<Message> {
         Message::Waiting(vec![(waiting, u64::MAX)]),
         Message::Canvass(vec![waiting.message.reference()]),
         Message::Unlogged(vec![block(0, 1, 1)]),
+        Message::LeftOut(block(0, 1, 1)),
         Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {
             transfer: 1,

@@ -1,4 +1,4 @@
-//! Four nodes with perfect links and lanes that lack all data, so the first four shards'
+//! Nodes, usually four, with perfect links and lanes that lack all data, so the first four shards'
 //! blocks are soon rejected. Any others stay open, and make the state large.
 
 use lattice_execution::{Output, Worker};
@@ -36,7 +36,7 @@ struct Wired {
     incoming: mpsc::UnboundedReceiver<Packet>,
     unread: Arc<Mutex<usize>>,
     /// With room for one seat that is added.
-    addresses: [String; 5],
+    addresses: Vec<String>,
 }
 
 pub fn first_address(seat: ValidatorId) -> String {
@@ -104,7 +104,7 @@ pub struct Machine {
 
 pub struct Cluster {
     pub committee: Arc<Committee>,
-    pub machines: [Machine; 4],
+    pub machines: Vec<Machine>,
     /// The courier's datagrams, by the seat that they were for.
     pub letters_to: Arc<Mutex<[usize; 4]>>,
     wires: Wires,
@@ -123,17 +123,21 @@ pub async fn pass(seconds: u64) {
 impl Cluster {
     pub fn started(shards: u16) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
-        let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (machines, wires, letters_to) = <_>::default();
-        let mut cluster =
-            Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 };
+        let mut cluster = Self::stopped(rules);
         (0..4).for_each(|node| cluster.start(node, None));
         cluster
     }
 
+    pub fn stopped(rules: Rules) -> Self {
+        let machines = (0..rules.validators).map(|_| Machine::default()).collect();
+        let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
+        let (wires, letters_to) = <_>::default();
+        Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 }
+    }
+
     fn plug_in(&self, node: usize) -> Wired {
         let (wire, incoming) = mpsc::unbounded_channel();
-        let addresses = [0, 1, 2, 3, 4].map(first_address);
+        let addresses = Vec::from_iter((0..=self.machines.len() as ValidatorId).map(first_address));
         let own = resolved(self.machines[node].address.as_ref().unwrap_or(&addresses[node]));
         self.wires.lock().unwrap().insert(own, wire);
         Wired {
