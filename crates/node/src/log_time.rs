@@ -92,8 +92,9 @@ impl Drift {
     pub fn step_us(&self, up: Duration, now: Instant) -> u64 {
         let holds_outage = up < now - self.seen;
         // A slow height may have waited for a voter that finds log time early. Each further
-        // catch-up would add to its wait at every later height.
-        let may_catch_up = !holds_outage && up <= MAX_AHEAD;
+        // catch-up would add to its wait at every later height. A small debt cannot add much, and on
+        // long paths each change of leader leaves one.
+        let may_catch_up = !holds_outage && (up <= MAX_AHEAD || self.owed <= MAX_AHEAD + CATCH_UP);
         let catch_up = if may_catch_up { self.owed.min(CATCH_UP) } else { Duration::ZERO };
         ((up + catch_up).min(MAX_STEP).as_micros() as u64).max(1)
     }
@@ -200,7 +201,26 @@ mod tests {
     }
 
     #[test]
-    fn slow_heights_make_up_no_time() {
+    fn log_time_keeps_pace_with_leaders_that_are_a_second_apart() {
+        let (start, hop) = (Instant::now(), Duration::from_secs(1));
+        let (mut drifts, mut now, mut log_time_us) = ([Drift::none(start); 2], start, 0);
+        for height in 0..200 {
+            let leader = height / 4 % 2;
+            now = drifts[leader].seen + 2 * hop;
+            let step_us = drifts[leader].step_us(2 * hop, now);
+            for (node, drift) in drifts.iter_mut().enumerate() {
+                let seen = if node == leader { now } else { now + hop };
+                assert_eq!(drift.judge(step_us, Duration::ZERO, seen), Step::Fair);
+                *drift = drift.after(step_us, seen - drift.seen, seen);
+            }
+            log_time_us += step_us;
+        }
+        let pace = Duration::from_micros(log_time_us).div_duration_f64(now - start);
+        assert!((0.97..=1.0).contains(&pace), "{pace}");
+    }
+
+    #[test]
+    fn slow_heights_make_up_no_large_debt() {
         let drift = Drift { owed: MAX_STEP, ..Drift::none(Instant::now()) };
         let step_ms = |ms| {
             let up = Duration::from_millis(ms);

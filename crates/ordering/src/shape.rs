@@ -42,13 +42,17 @@ impl Shape {
         let needed = bytes.div_ceil(wanted.max(SMALLEST_PIECE_BYTES)).min(MOST_NEEDED);
         // Among few, the leader would send hardly less in pieces.
         if needed < FEWEST_NEEDED || (width <= FEWEST_NEEDED && bytes <= LONGEST_WHOLE_AMONG_FEW) {
-            return Self { needed: 1, sent: 1, piece_bytes: bytes, width };
+            return Self::whole(bytes, width);
         }
         let sent = needed + needed.div_ceil(2);
         let piece_bytes = bytes.div_ceil(needed);
         // A carrier that can serve all by itself saves a hop.
         let width = if piece_bytes * validators <= burst { validators } else { width };
         Self { needed, sent, piece_bytes, width }
+    }
+
+    pub(crate) fn whole(bytes: usize, width: usize) -> Self {
+        Self { needed: 1, sent: 1, piece_bytes: bytes, width }
     }
 
     /// The most bytes that a leader may propose. A batch that cannot arrive in its view would be

@@ -50,6 +50,8 @@ pub const POLL: Duration = ticks(1);
 
 /// Between asks for a missing vote, unless half a round trip is longer.
 pub const PROD_EVERY: Duration = ticks(2);
+/// From here on, what opens a view is sent twice (`journal/long-paths.md`).
+pub const LONG_ROUND_TRIP: Duration = secs(1);
 /// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.
 pub const PRODDING_LASTS: Duration = secs(6);
 /// Between copies of a nullify vote: an eighth of the time since the node gave up.

@@ -341,7 +341,20 @@ impl Replica {
     }
 
     fn send(&mut self, to: Vec<ValidatorId>, message: Message) {
+        if self.is_worth_two_copies(&message) {
+            self.actions.push(Action::Send { to: to.clone(), message: message.clone() });
+        }
         self.actions.push(Action::Send { to, message });
+    }
+
+    /// The next view waits for it, and on a long path a repair would take seconds.
+    fn is_worth_two_copies(&self, message: &Message) -> bool {
+        let (Message::Vote(Vote { ballot, .. })
+        | Message::Certified(CertifiedBallot { ballot, .. })) = message
+        else {
+            return false;
+        };
+        ballot.kind != VoteKind::Finalize && self.are_paths_long()
     }
 
     fn blame(&mut self, peer: ValidatorId, how: &'static str) {

@@ -4,6 +4,7 @@ use super::{Replica, collecting::MOST_COPIES};
 use crate::{
     Cut, Message, ORDINARY_LINE, Parcel, Piece, Proposal, Route, Shape,
     shape::{LONGEST_ON_THE_LINES, LOSSY_FROM},
+    timers::LONG_ROUND_TRIP,
 };
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
@@ -17,6 +18,8 @@ const SMALL_BODY_BYTES: usize = 1024;
 /// A dead relay or a lost datagram costs two round trips, and the leader's sync. Where those are
 /// slow, or a term has just failed, a proposal up to this size takes two ways from the start.
 const COPIED_BODY_BYTES: usize = 64 << 10;
+/// On long paths one of the two is the direct way, if all its copies are no more than this.
+const SENT_DIRECTLY_BYTES: usize = 256 << 10;
 /// Voters alone pass on a repair if that asks no more than so many copies of each.
 const COPIES_FROM_A_VOTER: usize = 4;
 
@@ -41,6 +44,11 @@ impl Replica {
         self.loss >= LOSSY_FROM
     }
 
+    /// Whether a hop or a repair is dearer than copies. A thin line's delay may be its own queue.
+    pub(super) fn are_paths_long(&self) -> bool {
+        self.timeouts.delays.round_trip >= LONG_ROUND_TRIP && self.line >= ORDINARY_LINE
+    }
+
     /// The longest body that would reach all in time, over lines like this node's.
     pub fn room_on_the_lines(&self) -> usize {
         Shape::longest_in_time(self.committee.seats().count(), self.line)
@@ -58,15 +66,26 @@ impl Replica {
     pub(super) fn begin_spreading(&mut self, view: u64, now: Instant) -> Duration {
         let proposal = &self.proposals[&view].proposal;
         let (bytes, wanted_by) = (proposal.batch.body.len(), Signers::default());
-        let shape = self.shape(bytes);
+        let skips_a_hop = self.are_paths_long()
+            && (bytes + SMALL_BODY_BYTES) * self.committee.seats().count() <= SENT_DIRECTLY_BYTES;
+        let shape =
+            if skips_a_hop { Shape::whole(bytes, self.relay_width()) } else { self.shape(bytes) };
         let pieces = (!shape.is_whole()).then(|| Cut::make(proposal, shape.needed));
         self.spread = Some(Spread { view, shape, pieces, next_serial: 0, wanted_by, sent: now });
         if !shape.is_whole() {
             self.spread_pieces(view, shape.sent, shape.width, self.others().collect());
             return shape.time_on(self.line) + self.timeouts.delays.round_trip / 2;
         }
+        if skips_a_hop {
+            let proposal = Box::new(self.proposals[&view].proposal.clone());
+            self.send(
+                self.others().collect(),
+                Message::Proposal { proposal, relay_to: Vec::new() },
+            );
+        }
         // On a thin line a second copy would only delay the first.
         let is_worth_a_copy = (self.timeouts.delays.are_slow() || self.may_have_missed_a_lock())
+            && !skips_a_hop
             && bytes <= COPIED_BODY_BYTES
             && self.line >= ORDINARY_LINE;
         for _ in 0..=usize::from(is_worth_a_copy) {

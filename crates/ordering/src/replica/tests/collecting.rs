@@ -2,9 +2,10 @@
 
 use super::network::{ME, Network, finalize, sent};
 use crate::{
-    Action, Ballot, CertifiedBallot, Message,
+    Action, Ballot, CertifiedBallot, Delays, Message,
     fixtures::{certify, vote},
 };
+use lattice_link::timers::ms;
 use lattice_protocol::{Header, HexBytes, ValidatorId};
 
 fn ballot() -> Ballot {
@@ -77,4 +78,18 @@ fn a_proposal_that_its_notarization_has_overtaken_need_not_be_fetched() {
         matches!(actions[..], [Action::Hold(_)])
     };
     assert_eq!([rival, notarized].map(is_held), [false, true]);
+}
+
+#[test]
+fn a_notarize_vote_goes_twice_on_a_long_path_unless_the_line_is_thin() {
+    let copies = |round_trip_ms, thin_rate| {
+        let mut network = Network::joined(<_>::default());
+        network.replica.set_delays(Delays { round_trip: ms(round_trip_ms), ..Delays::default() });
+        network.replica.set_line(thin_rate, 0.0);
+        network.certify(Ballot::nullify(1));
+        network.propose(5, None, 1);
+        network.replica.notarize();
+        sent(network.replica.take_actions()).len()
+    };
+    assert_eq!([copies(300, None), copies(2400, None), copies(2400, Some(1e5))], [1, 2, 1]);
 }
