@@ -1,6 +1,9 @@
 //! The reading by which a validator that keeps missing its samples shows that it works (N9).
 
-use crate::{Duty, DutyKind, Priority};
+use crate::{
+    duty::Duty,
+    task::{DutyKind, Priority},
+};
 use lattice_ledger::Ledger;
 use lattice_protocol::ValidatorId;
 
