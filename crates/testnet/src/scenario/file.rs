@@ -240,6 +240,9 @@ fn check_traffic(traffic: &Traffic, shards: u16) -> Result<(), String> {
         (1.., None) => Err("`hot_shards` needs `hot_slot`".into()),
         (hot, _) if hot > shards => Err(format!("{hot} shards are hot, and there are {shards}")),
         _ if traffic.idle_shards >= shards => Err("every shard is idle".into()),
+        _ if traffic.fetched_shards.is_some() && traffic.fetch.is_none() => {
+            Err("`fetched_shards` needs `fetch`".into())
+        }
         _ => Ok(()),
     }
 }
