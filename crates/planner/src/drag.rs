@@ -59,7 +59,7 @@ impl Drag {
     pub fn stretch(&self, time: u64) -> u64 {
         match self.stretch_ppm - self.stretch_ppm % STRETCH_GRAIN_PPM {
             ..LEAST_STRETCH_PPM => time,
-            stretch_ppm => time * stretch_ppm as u64 / ONE_PPM as u64,
+            stretch_ppm => time.saturating_mul(stretch_ppm as u64) / ONE_PPM as u64,
         }
     }
 

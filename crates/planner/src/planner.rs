@@ -15,7 +15,7 @@ use crate::{
     terms::Terms,
     turns::Turns,
 };
-use lattice_ledger::{Effects, Ledger, OpenBlock, Vote};
+use lattice_ledger::{Accepted, Effects, Ledger, OpenBlock, Vote};
 use lattice_protocol::{Block, ValidatorId};
 use std::collections::BTreeSet;
 
@@ -57,6 +57,11 @@ impl Planner {
         let do_stakes_tell =
             false_start_us.is_none_or(|us| ledger.now_us() >= us + settings.false_start_for_us);
         forecast.pass_time(settings, (ledger, effects), plans);
+        for Accepted { open, .. } in &effects.accepted {
+            if let Some(index) = index_of(plans, &open.reference) {
+                turns.note_data_wait(open.block.shard, &plans[index].data_wait);
+            }
+        }
         lateness.judge(settings, (ledger, effects), forecast, plans);
         forecast.clear(ledger, |id| lateness.credible_lanes(id));
         let is_crowded = booking.room.was_shut_within(settings.turns_for_us, ledger);

@@ -8,7 +8,7 @@ use crate::{
     settings::Settings,
     shares::Share,
     task::may_answer,
-    turns::Turns,
+    turns::{Shard, Turns},
 };
 use lattice_ledger::{Class, Ledger, OpenBlock, Vote, accepting_margin, near_limit_us};
 
@@ -30,11 +30,11 @@ impl Review<'_> {
         let renewed = |open: &OpenBlock| {
             let place = (open.block.shard, open.block.slot);
             while old.next_if(|it| (it.block.shard, it.block.slot) < place).is_some() {}
-            let mut plan = old
-                .next_if(|it| it.block == open.reference)
-                .unwrap_or_else(|| Plan::new(open, turns.ticket(self.settings, open)));
+            let Shard { length_us, data_waits, .. } = turns.shard(open.block.shard);
+            let mut plan = old.next_if(|it| it.block == open.reference).unwrap_or_else(|| {
+                Plan::new(open, turns.ticket(self.settings, open), data_waits.next())
+            });
             let [supporting, opposed] = self.trusted_votes(open, &plan);
-            let length_us = turns.shard(open.block.shard).length_us;
             plan.is_stranger = length_us.is_none();
             let usual_us = length_us.unwrap_or(self.forecast.span_us(self.settings.first_guess));
             self.assess(open, &mut plan, opposed.saturating_sub(supporting), usual_us);

@@ -1,7 +1,10 @@
 //! What the planner keeps of each shard: how long its blocks are (W2), and its clock, which makes a
 //! shard that floods wait for the others (W10).
 
-use crate::settings::Settings;
+use crate::{
+    data_wait::{DataWait, RecentWaits},
+    settings::Settings,
+};
 use lattice_ledger::OpenBlock;
 
 #[derive(Clone, Debug, Default)]
@@ -19,6 +22,7 @@ pub(crate) struct Shard {
     pub history: History,
     /// A moving average of its accepted blocks' lengths, which leans to the longer.
     pub length_us: Option<u64>,
+    pub data_waits: RecentWaits,
 }
 
 /// What a shard has logged.
@@ -59,6 +63,10 @@ impl Turns {
         let usual_us = self.shard_mut(shard).length_us.get_or_insert(length_us);
         let memory = if length_us > *usual_us { 1 } else { 5 };
         *usual_us = (memory * *usual_us + length_us) / (memory + 1);
+    }
+
+    pub fn note_data_wait(&mut self, shard: u16, wait: &DataWait) {
+        self.shard_mut(shard).data_waits.note(wait);
     }
 
     /// Gives a block its turn when it is logged.

@@ -223,6 +223,8 @@ fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
 fn a_shard_gets_its_turn_back_once_those_who_were_against_its_block_are_written_off() {
     let mut net = Planned::new(300, 3, 12);
     net.planner.settings.door = Span::percent(0);
+    // Those who have had no seat would run so old a block first, whatever its turn.
+    net.planner.settings.rescue_from_us = 600 * SECOND;
     let [opposed, other] = [block(0, 1), block(1, 1)];
     net.log([Entry::Block(signed(opposed))]);
     let (opposed, mut liars) = (opposed.reference(), Vec::new());

@@ -1,0 +1,46 @@
+//! Validators that wait for a block's data are not taken for slow machines.
+
+use lattice_testnet::{
+    plan::Plan,
+    scenario::Scenario,
+    sim::{Timing, simulate_against, since_start},
+    summary::Summary,
+};
+
+/// Returns the longest wait on shards 2 and up.
+#[track_caller]
+fn assert_no_one_is_blamed(traffic: &str) -> f64 {
+    let text = format!(
+        "duration = '90s'\nnetwork = {{ validators = 300, shards = 13, checkers = 30 }}\n\
+        hardware.jitter = 0.12\ntraffic = {{ {traffic} }}"
+    );
+    let (plan, mut most_named) = (Plan::new(Scenario::parse(&text).unwrap()), 0);
+    let records = simulate_against(
+        plan,
+        Timing::default(),
+        |_, _| {},
+        |ledger, planner, _| {
+            if since_start(ledger.now_us()).as_secs() >= 45 {
+                most_named = planner.skipped().len().max(most_named);
+            }
+            Vec::new()
+        },
+    );
+    let summary = Summary::of(&records);
+    // A margin takes 35 runs.
+    assert!(summary.promises_held && summary.executions_per_block < Some(42.0), "{summary}");
+    assert!(most_named < 10, "{most_named} were named");
+    let others = records.blocks.iter().filter(|block| block.shard >= 2);
+    others.map(|block| block.final_s.unwrap() - block.submitted_s).fold(0.0, f64::max)
+}
+
+#[test]
+fn the_slow_data_of_two_shards_delays_no_other() {
+    let waits_s = ["", "fetch = '8s', fetched_shards = 2"].map(assert_no_one_is_blamed);
+    assert!(waits_s[1] < waits_s[0] + 1.0, "{waits_s:?}");
+}
+
+#[test]
+fn data_that_is_slow_on_every_shard_draws_few_more_runs() {
+    assert_no_one_is_blamed("fetch = '4s'");
+}
