@@ -1,6 +1,12 @@
 //! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
 
-use crate::{door::Room, rescue::Rescue, round::Round, task::Priority};
+use crate::{
+    door::Room,
+    hearing::Hearing,
+    rescue::Rescue,
+    round::Round,
+    task::{DutyKind, Priority},
+};
 use lattice_ledger::{Class, Dispute};
 
 /// What one height's booking leaves for the next.
@@ -22,6 +28,8 @@ impl Booking {
         // In a flood of bad blocks their classes alone fill the lanes, and verdicts come before slashes.
         let is_flood = self.are_seats_behind(&round) && is_storm_coming(&round);
         crews.retain(|&block| !is_flood || round.blocks[block].dispute().is_some());
+        // A head start would hold back the votes that such a block needs.
+        crews.retain(|&block| round.plans[block].hearing != Hearing::Quorum);
         let ahead = self.disputes_ahead(&round, &crews, is_flood);
         ahead.iter().for_each(|&block| _ = round.staff(block, Priority::Seated));
 
@@ -45,6 +53,7 @@ impl Booking {
             round.ask_while_heights_remain(&by_turn);
         }
         crews.retain(|&block| ahead.contains(&block) || round.staff_behind_seats(block));
+        poll_for_scattered_backers(&mut round, &by_turn);
         // A full log explains any silence, and has no room for answers that may not be needed.
         if !round.lateness.is_log_full {
             calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
@@ -83,6 +92,21 @@ impl Booking {
 fn is_storm_coming(round: &Round) -> bool {
     let coming = round.plans.iter().filter(|plan| plan.looks_bad).count();
     round.forecast.for_each_lane(round.disputes + coming) > round.settings.few_disputes_max
+}
+
+/// W8: a few liars anywhere in the order can call for this, so it gets only what disputes leave. In a
+/// storm no dispute would follow in time, and no refusal waits.
+fn poll_for_scattered_backers(round: &mut Round, by_turn: &[usize]) {
+    let (is_storm, mut places) = (is_storm_coming(round), 0..round.settings.calm_disputes_max);
+    for &block in by_turn {
+        let plan = &mut round.plans[block];
+        let needs_a_poll = plan.hearing == Hearing::Quorum && plan.is_opposed;
+        if is_storm || (needs_a_poll && places.next().is_none()) {
+            plan.hearing = Hearing::Over;
+        } else if needs_a_poll {
+            round.ask_everyone(block, DutyKind::Check, Priority::Booked);
+        }
+    }
 }
 
 /// The few runs that a verdict could otherwise wait for until it is too late.

@@ -3,6 +3,7 @@
 use crate::{
     demand::{self, Depth},
     forecast::Forecast,
+    hearing::Hearing,
     lateness::Lateness,
     plan::{Crew, Plan},
     settings::Settings,
@@ -61,6 +62,10 @@ impl Review<'_> {
         plan.staked_us = plan.staked_us.or_else(|| is_staked().then_some(now_us));
         plan.is_opposed = opposition > 0;
         plan.looks_bad = plan.staked_us.is_some() && open.class.is_none() && opposition > backing;
+        plan.hearing = match (open.class, open.backed_us) {
+            (None, None) => Hearing::of(self.settings, self.ledger, open, self.forecast.step_us),
+            _ => Hearing::Over,
+        };
 
         let seat_work_us = |plan: &Plan| match opposition > backing {
             true => near_limit_us(rules),
