@@ -6,7 +6,7 @@
 /// Lesser waits are within the forecast's error, and the grace that lateness has.
 const LEAST_US: u64 = 600_000;
 /// The dead must still be found out while their stand-ins have time to fetch the data.
-const MOST_US: u64 = 10_000_000;
+const MOST_US: u64 = 20_000_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DataWait {
@@ -39,8 +39,10 @@ impl DataWait {
     }
 
     /// Fetches that share a producer's uplink end one after another, the last at twice the median.
+    /// Answers that a censor has held back come all at once, and excuse no later one.
     pub fn longest_us(&self) -> u64 {
-        2 * self.median_us().max(self.expected_us).min(MOST_US)
+        let so_far_us = self.seen_us.last().map_or(0, |&last_us| last_us.min(2 * self.median_us()));
+        so_far_us.max(2 * self.expected_us).min(MOST_US)
     }
 
     fn median_us(&self) -> u64 {
