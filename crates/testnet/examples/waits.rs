@@ -4,7 +4,7 @@
 //!     cargo run --release -p lattice-testnet --example waits -- mixed --seeds 12 --slowest 5
 
 use clap::Parser;
-use lattice_ledger::{Effects, Ledger, OpenBlock};
+use lattice_ledger::{Class, Effects, Ledger, OpenBlock};
 use lattice_planner::Planner;
 use lattice_testnet::{
     plan::{Plan, Truth},
@@ -68,6 +68,8 @@ struct Run {
     undisputed_s: Vec<f64>,
     heights: usize,
     reports: usize,
+    /// Blocks that were refused undisputed, though enough liars had vouched to back them.
+    let_off: usize,
     lane_s: f64,
 }
 
@@ -94,7 +96,7 @@ fn show(ledger: &Ledger, planner: &Planner) {
 }
 
 fn run(args: &Args, scenario: Scenario) -> Run {
-    let mut shown = 0;
+    let (mut shown, mut let_off) = (0, 0);
     let (mut traces, mut heights, mut reports) = (HashMap::<_, Trace>::new(), 0, 0);
     let watch = |ledger: &Ledger, planner: &Planner, effects: &Effects| {
         if args.timeline && std::mem::replace(&mut shown, ledger.now_us() / 5_000_000) != shown {
@@ -112,6 +114,10 @@ fn run(args: &Args, scenario: Scenario) -> Run {
             let trace = traces.entry((open.block.shard, open.block.slot)).or_default();
             trace.stages_s = stages_s(open, ledger.now_us());
         }
+        for open in effects.closed.iter().filter(|open| open.dispute().is_none()) {
+            let has_liars = open.evidence.len() >= ledger.rules().backers.into();
+            let_off += usize::from(open.class == Some(Class::Bad) && has_liars);
+        }
         Vec::new()
     };
     let records = simulate_against(Plan::new(scenario), args.timing.timing(), |_, _| {}, watch);
@@ -124,6 +130,7 @@ fn run(args: &Args, scenario: Scenario) -> Run {
         undisputed_s: undisputed.iter().map(wait_s).collect(),
         heights,
         reports,
+        let_off,
         lane_s: records.measurements.usage.iter().map(|usage| usage.busy_us as f64 / 1e6).sum(),
     }
 }
@@ -188,13 +195,16 @@ fn main() -> anyhow::Result<()> {
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
         "  pooled p50/p90/p99/max: disputed={} opened={} undisputed={} punished={}/{} slashes={} \
-         rejected={} broken={} busy_lanes={:.0} reports/dispute={:.0} reports/s={:.0} heights/s={:.2}",
+         unbacked={} let_off={} rejected={} broken={} busy_lanes={:.0} \
+         reports/dispute={:.0} reports/s={:.0} heights/s={:.2}",
         percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
         percentiles(disputes.iter().filter_map(opened)),
         percentiles(runs.iter().flat_map(|run| run.undisputed_s.iter().copied())),
         sum(|run| run.summary.whole.bad_punished as f64),
         sum(|run| run.summary.whole.bad_blocks as f64),
         sum(|run| run.summary.slashes as f64),
+        sum(|run| run.summary.whole.bad_unbacked as f64),
+        sum(|run| run.let_off as f64),
         sum(|run| run.summary.whole.good_rejected as f64),
         runs.iter().filter(|run| !run.summary.promises_held).count(),
         sum(|run| run.lane_s) / seconds,
