@@ -15,7 +15,7 @@ use lattice_store::{Found, SigningFile, SigningStore};
 use serde_json::Value;
 use std::{
     fs::File,
-    net::{Ipv4Addr, TcpListener, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     process::{Child, Command},
     sync::Arc,
     time::Duration,
@@ -35,6 +35,16 @@ impl Drop for Node {
 }
 
 impl Node {
+    fn start(folder: &Folder, command: &str, api: SocketAddr, log: String) -> Self {
+        let process = Command::new(LATTICE)
+            .args(format!("{command} --api {api}").split(' '))
+            .current_dir(&folder.0)
+            .stderr(File::create(folder.path(&log)).unwrap())
+            .spawn()
+            .unwrap();
+        Self { process, client: Client::new(&format!("http://{api}")), log }
+    }
+
     /// Polls until there is an answer. The limit only keeps a failing test from hanging.
     pub async fn eventually<T>(
         &mut self,
@@ -54,9 +64,14 @@ impl Node {
     }
 }
 
-/// Moves the validators to free ports, on a loopback address of their own so that those stay free.
+/// On a loopback address of its own, so that a port that was found free stays so.
+fn any_port() -> (Ipv4Addr, u16) {
+    (Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1), 0)
+}
+
+/// Moves the validators to free ports.
 pub fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
-    let any_port = (Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1), 0);
+    let any_port = any_port();
     let peers = [(); 4].map(|()| UdpSocket::bind(any_port).unwrap());
     let peers = peers.map(|socket| socket.local_addr().unwrap());
     let apis = [(); 4].map(|()| TcpListener::bind(any_port).unwrap());
@@ -67,15 +82,8 @@ pub fn start_nodes<const UP: usize>(folder: &Folder) -> [Node; UP] {
         }
     });
     std::array::from_fn(|validator| {
-        let (api, log) = (apis[validator], format!("log{validator}"));
-        let arguments = format!("node --key v{validator}.key --data data{validator} --api {api}");
-        let process = Command::new(LATTICE)
-            .args(arguments.split(' '))
-            .current_dir(&folder.0)
-            .stderr(File::create(folder.path(&log)).unwrap())
-            .spawn()
-            .unwrap();
-        Node { process, client: Client::new(&format!("http://{api}")), log }
+        let command = format!("node --key v{validator}.key --data data{validator}");
+        Node::start(folder, &command, apis[validator], format!("log{validator}"))
     })
 }
 
@@ -175,7 +183,7 @@ impl<const UP: usize> Upgraded<UP> {
         assert!(changes.ends_with(&[passed, open].map(|it| it.motion.changes[0].clone())));
     }
 
-    async fn assert_stakes(&mut self, expected: [u64; 4]) {
+    async fn assert_stakes<const SEATS: usize>(&mut self, expected: [u64; SEATS]) {
         for node in &mut self.nodes {
             let list = node.eventually(&self.folder, async |api| api.validators().await.ok()).await;
             assert_eq!(Vec::from_iter(list.validators.iter().map(|own| own.stake)), expected);
@@ -280,6 +288,31 @@ async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
     let second = (Reject, Vec::from_iter(was_backed.then_some(3)));
     assert_eq!(network.outcomes(&new), [(Reject, vec![3]), second]);
     network.assert_stakes([WHOLE, WHOLE, WHOLE, 0]).await;
+    network.finish_motions().await;
+}
+
+/// Seat 4 and shard 4 have come and gone. Validator 3 has vouched for invalid blocks, and stays down.
+#[tokio::test]
+async fn a_resized_network_of_the_fifth_release_and_its_follower_carry_on() {
+    let mut network = Upgraded::<3>::start("0.5.0-killed-after-resizing.tar.gz");
+    let new = network.carry_on().await;
+    assert_eq!(network.old.len(), 57);
+    let (decisions, slashed): (Vec<_>, Vec<_>) = network.outcomes(&new).into_iter().unzip();
+    assert_eq!(decisions, [Reject]);
+    assert_eq!(slashed[0], [3]);
+    network.assert_stakes([WHOLE, WHOLE + 500_000, WHOLE, 0, 0]).await;
+
+    let (folder, url) = (&network.folder, network.nodes[0].client.url());
+    folder.says(&format!("submit --key shard4.key --slot 0 --units 9 --node {url}"), 2, "retired");
+    let api = TcpListener::bind(any_port()).unwrap().local_addr().unwrap();
+    let command = format!("follow --data follower --upstream {url}");
+    let mut follower = Node::start(folder, &command, api, "log-follower".into());
+    let history = [&network.old[..], &new].concat();
+    let whole_page = async |api: &Client| {
+        api.proved_verdicts(0, 100).await.ok().filter(|page| page.verdicts.len() == history.len())
+    };
+    let page = follower.eventually(folder, whole_page).await;
+    assert!(page.verdicts.into_iter().map(|proved| proved.verdict).eq(history));
     network.finish_motions().await;
 }
 
