@@ -37,6 +37,9 @@ const LOOKS_APART: Duration = Duration::from_millis(250);
 const STEPS_APART: Duration = Duration::from_secs(3);
 /// For the handover to reach the other nodes of the previous release.
 const LINGER: Duration = Duration::from_secs(1);
+/// A running node lets a switch pass that is this near to lapsing. Those who take it just before
+/// that may halt the previous release, and the rest must then still find it standing.
+const HEIGHTS_TO_SPARE: u64 = 16;
 /// A node that shows no new height for this long may have missed the switch.
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// As long as a witness has in a cold start (`docs/recovery.md`). The files may be a snapshot's.
@@ -189,7 +192,7 @@ impl<'a> Upgrade<'a> {
                 {
                     Committee::follow_true(&mut known, &handovers)?;
                     committee.send_replace(known);
-                    if handovers.iter().any(|it| is_the_switch(it, glance.height)) {
+                    if handovers.iter().any(|it| is_the_switch(it, height + HEIGHTS_TO_SPARE)) {
                         return Ok(Some(glance.height));
                     }
                 }
