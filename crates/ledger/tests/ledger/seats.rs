@@ -239,6 +239,26 @@ fn no_seat_is_vacated_under_a_block_in_which_newcomers_have_no_say() {
     assert_eq!(net.end_era(), 8);
 }
 
+/// Two of eight lie, and then three of ten. But all three have a say among the open block's eight.
+#[test]
+#[should_panic(expected = "a good block was rejected")]
+fn known_issue_a_growth_that_gives_a_seat_to_a_liar_spares_the_open_blocks() {
+    let decision_after = |changes: &[Change], liars: &[ValidatorId]| {
+        let mut net = Net::new(8, 1, 2);
+        let block = net.submit();
+        net.agree(3, changes);
+        assert_eq!(net.end_era(), 10);
+        net.settle_in();
+        let lies = Vec::from_iter(liars.iter().map(|&by| unable(by, block)));
+        let mut verdicts = net.log(&lies).verdicts;
+        verdicts.extend(net.read_all(&[3, 4, 5, 6, 7, 2], block, valid(400)).verdicts);
+        verdicts.pop().unwrap_or_else(|| net.verdict_within(60)).decision
+    };
+    assert_eq!(decision_after(&[add(8), add(9)], &[0, 1, 8]), Decision::Accept);
+    let decision = decision_after(&[add(8), add(9), seat(2, 0)], &[0, 1, 2]);
+    assert_eq!(decision, Decision::Accept, "a good block was rejected");
+}
+
 #[test]
 fn a_liar_leaves_only_after_the_verdicts_on_its_plain_reports_and_can_make_no_more() {
     let mut net = Net::new(10, 1, 2);
