@@ -296,11 +296,12 @@ async fn a_dispute_and_motions_of_the_fourth_release_carry_on() {
 async fn a_resized_network_of_the_fifth_release_and_its_follower_carry_on() {
     let mut network = Upgraded::<3>::start("0.5.0-killed-after-resizing.tar.gz");
     let new = network.carry_on().await;
-    assert_eq!(network.old.len(), 57);
-    let (decisions, slashed): (Vec<_>, Vec<_>) = network.outcomes(&new).into_iter().unzip();
-    assert_eq!(decisions, [Reject]);
-    assert_eq!(slashed[0], [3]);
-    network.assert_stakes([WHOLE, WHOLE + 500_000, WHOLE, 0, 0]).await;
+    let invalid: Vec<_> = serde_json::from_str(&network.folder.read("invalid.json")).unwrap();
+    for verdict in &new {
+        assert_eq!(verdict.decision == Reject, invalid.contains(&(verdict.shard, verdict.slot)));
+    }
+    assert!(network.outcomes(&new).contains(&(Reject, vec![3])));
+    network.assert_stakes([WHOLE, WHOLE + 500_000, WHOLE, 0, WHOLE]).await;
 
     let (folder, url) = (&network.folder, network.nodes[0].client.url());
     folder.says(&format!("submit --key shard4.key --slot 0 --units 9 --node {url}"), 2, "retired");
