@@ -54,6 +54,7 @@ class Producers(ThreadingHTTPServer):
     def __init__(self, host: str) -> None:
         super().__init__((host, 0), Download)
         self.modules: dict[str, bytes] = {}
+        self.shards_asked: list[int] = []
 
 
 class Download(BaseHTTPRequestHandler):
@@ -61,6 +62,7 @@ class Download(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         _, shard, name = self.path.split("/")
+        self.server.shards_asked.append(int(shard))
         with suppress(ConnectionError):
             self.serve(int(shard), name)
 
@@ -270,6 +272,10 @@ def bad_data(network: Network) -> Iterator[str]:
         yield from expect(block, "accept", None, [])
     for block in bad:
         yield from expect(block, "reject", "unavailable", [])
+    wasted = max(map(network.producers.shards_asked.count, (CORRUPT, ENDLESS)))
+    print(f"a block's bad data was downloaded {wasted} times")
+    if wasted > 3 * len(network.homes):
+        yield "bad data took bandwidth that other shards may need"
     if network.downloads(*bad):
         yield "bad data was stored"
 

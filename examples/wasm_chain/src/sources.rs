@@ -1,15 +1,17 @@
 //! Fetches modules over HTTP, from validators that have run them or else from their producer.
 
 use crate::{FETCHED, LARGEST_MODULE, module_name, read_module};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use lattice::{Block, DataSource, Digest, LocalError, ValidatorId};
 use reqwest::{Client, StatusCode, redirect::Policy};
 use serde::Deserialize;
+use sha2::{Digest as _, Sha256};
 use std::{
     collections::BTreeMap,
     fs,
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 use tempfile::NamedTempFile;
@@ -24,6 +26,7 @@ const PRODUCERS_TIME: Duration = Duration::from_secs(20);
 /// The next try may know of holders.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const UNFINISHED: &str = ".part";
+const UNSTORED: &str = "cannot store what it sent";
 
 /// The only addresses that are ever asked. No block, holder or redirect can add one.
 #[derive(Deserialize)]
@@ -39,6 +42,9 @@ pub struct Sources {
     home: PathBuf,
     addresses: Addresses,
     client: Client,
+    /// The bytes that each address has sent for a module that has not come. Without a limit on them,
+    /// the tries for one shard's corrupt data would take the line from all others.
+    received: Mutex<BTreeMap<(Digest, Url), usize>>,
 }
 
 fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
@@ -64,37 +70,52 @@ impl Sources {
         }
         let client = Client::builder().no_proxy().redirect(Policy::none());
         let client = client.read_timeout(LONGEST_SILENCE).build()?;
-        Ok(Self { home: home.into(), addresses, client })
+        Ok(Self { home: home.into(), addresses, client, received: Mutex::default() })
     }
 
-    async fn download(&self, from: &Url, salt: &Digest, time: Duration) -> anyhow::Result<Vec<u8>> {
+    /// Stores the module whole or not at all, since peers read the folder, and returns its size. It
+    /// needs no sync: a torn copy is fetched again.
+    async fn download(&self, from: &Url, salt: &Digest, time: Duration) -> anyhow::Result<usize> {
+        ensure!(self.may_ask(from, salt), "it has sent too much in vain");
         let mut url = from.clone();
         url.path_segments_mut().expect("HTTP has paths").pop_if_empty().push(&module_name(salt));
         let mut answer = self.client.get(url).timeout(time).send().await?;
         ensure!(answer.status() == StatusCode::OK, "it answered {}", answer.status());
-        let mut module = Vec::new();
+        let (mut file, mut hash, mut bytes) =
+            (self.new_file().context(UNSTORED)?, Sha256::new(), 0);
         while let Some(chunk) = answer.chunk().await? {
-            ensure!(
-                module.len() + chunk.len() <= LARGEST_MODULE,
-                "it sent over {LARGEST_MODULE} bytes"
-            );
-            module.extend_from_slice(&chunk);
+            bytes += chunk.len();
+            *self.received().entry((*salt, from.clone())).or_default() += chunk.len();
+            ensure!(bytes <= LARGEST_MODULE, "it sent over {LARGEST_MODULE} bytes");
+            hash.update(&chunk);
+            file.write_all(&chunk).context(UNSTORED)?;
         }
-        ensure!(Digest::of(&[&module]) == *salt, "its data does not match the block's hash");
-        Ok(module)
+        ensure!(hash.finalize()[..] == salt.0, "its data does not match the block's hash");
+        file.persist(self.path(salt)).context(UNSTORED)?;
+        self.forget(salt);
+        Ok(bytes)
+    }
+
+    fn new_file(&self) -> io::Result<NamedTempFile> {
+        let folder = self.home.join(FETCHED);
+        fs::create_dir_all(&folder)?;
+        NamedTempFile::with_suffix_in(UNFINISHED, folder)
     }
 
     fn path(&self, salt: &Digest) -> PathBuf {
         self.home.join(FETCHED).join(module_name(salt))
     }
 
-    /// Whole or not at all, since peers read the folder. It needs no sync: a torn copy is fetched again.
-    fn store(&self, salt: &Digest, module: &[u8]) -> io::Result<()> {
-        let folder = self.home.join(FETCHED);
-        fs::create_dir_all(&folder)?;
-        let mut file = NamedTempFile::with_suffix_in(UNFINISHED, folder)?;
-        file.write_all(module)?;
-        Ok(file.persist(self.path(salt)).map(drop)?)
+    fn may_ask(&self, url: &Url, salt: &Digest) -> bool {
+        self.received().get(&(*salt, url.clone())).is_none_or(|&bytes| bytes <= LARGEST_MODULE)
+    }
+
+    fn forget(&self, salt: &Digest) {
+        self.received().retain(|(other, _), _| other != salt);
+    }
+
+    fn received(&self) -> MutexGuard<'_, BTreeMap<(Digest, Url), usize>> {
+        self.received.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -105,19 +126,20 @@ impl DataSource for Sources {
             return Ok(());
         }
         let holders = holders.iter().filter_map(|id| self.addresses.validators.get(id));
-        let holders = holders.take(HOLDERS_ASKED).map(|url| (url, HOLDERS_TIME));
+        let holders = holders
+            .filter(|url| self.may_ask(url, salt))
+            .take(HOLDERS_ASKED)
+            .map(|url| (url, HOLDERS_TIME));
         let producer = self.addresses.producers.get(shard).map(|url| (url, PRODUCERS_TIME));
         let mut failures = Vec::new();
         for (from, time) in holders.chain(producer) {
             match self.download(from, salt, time).await {
-                Ok(module) => {
-                    self.store(salt, &module)
-                        .map_err(|error| format!("cannot store it: {error}"))?;
-                    let (bytes, time_us) = (module.len(), began.elapsed().as_micros() as u64);
+                Ok(bytes) => {
+                    let time_us = began.elapsed().as_micros() as u64;
                     tracing::info!(shard, slot, %from, bytes, time_us, "fetched a module");
                     return Ok(());
                 }
-                Err(error) => failures.push(format!("{from}: {}", error.root_cause())),
+                Err(error) => failures.push(format!("{from}: {error:#}")),
             }
         }
         if producer.is_none() {
@@ -127,6 +149,7 @@ impl DataSource for Sources {
     }
 
     fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        self.forget(salt);
         Ok(unless_absent(fs::remove_file(self.path(salt))).map(drop)?)
     }
 
@@ -188,6 +211,16 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_address_that_has_sent_too_much_is_not_asked_for_that_module_again() {
+        let (sources, _home) = sources().await;
+        for cause in ["sent over", "too much in vain"] {
+            let error = sources.fetch(&block(2), &[]).await.unwrap_err().to_string();
+            assert!(error.contains(cause), "{error}");
+        }
+        sources.fetch(&block(2), &[2, 1, 0]).await.unwrap();
+    }
+
+    #[tokio::test]
     async fn a_holder_or_the_producer_makes_up_for_the_others() {
         let (sources, home) = sources().await;
         for (block, holders) in [(block(3), [99, 1, 0]), (block(0), [5, 1, 2])] {
@@ -202,7 +235,8 @@ mod tests {
     #[tokio::test]
     async fn only_a_damaged_copy_is_fetched_again() {
         let ((sources, home), salt) = (sources().await, block(0).salt);
-        sources.store(&salt, b"a mod").unwrap();
+        sources.fetch(&block(0), &[]).await.unwrap();
+        fs::write(sources.path(&salt), "a mod").unwrap();
         sources.fetch(&block(0), &[]).await.unwrap();
         assert_eq!(read_module(home.path(), &salt).unwrap(), MODULE);
         sources.fetch(&block(3), &[]).await.unwrap();

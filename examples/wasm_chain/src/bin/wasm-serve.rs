@@ -9,6 +9,9 @@ use tokio::net::TcpListener;
 use tower_http::services::ServeDir;
 use wasm_chain::{BROUGHT, FETCHED};
 
+/// Each is read on another thread, and smaller ones spend most of their time on that hand-over.
+const CHUNK_BYTES: usize = 512 << 10;
+
 #[derive(Parser)]
 struct Args {
     #[arg(long, default_value = "127.0.0.1:7800")]
@@ -20,7 +23,8 @@ async fn main() -> anyhow::Result<()> {
     let Args { listen } = Args::parse();
     let listener =
         TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
-    let [fetched, brought] = [FETCHED, BROUGHT].map(ServeDir::new);
+    let [fetched, brought] =
+        [FETCHED, BROUGHT].map(|folder| ServeDir::new(folder).with_buf_chunk_size(CHUNK_BYTES));
     let router = Router::new().fallback_service(fetched.fallback(brought));
     match lattice_api::serve(listener, router).await {}
 }
