@@ -1,8 +1,12 @@
-//! The `lattice` command with an executor that a block can break, for `walkthrough.rs`.
+//! The `lattice` command with an executor that a block can break, and such a data source.
 
-use lattice::{Block, Digest, Executor, LocalError};
+use lattice::{Block, DataSource, Digest, Executor, LocalError, ValidatorId};
 use lattice_execution::{Chain, Workload};
-use std::{hint::black_box, process::ExitCode};
+use std::{
+    hint::black_box,
+    process::ExitCode,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 /// The built-in workload, unless the salt is all ones, twos or threes.
 struct Faulty;
@@ -30,6 +34,33 @@ impl Executor for Faulty {
 
     fn probe(&mut self) {
         Workload.probe();
+    }
+
+    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        Ok(Some(Touchy::default()))
+    }
+}
+
+/// Its first fetch of a salt of all fours panics.
+#[derive(Default)]
+struct Touchy {
+    has_panicked: AtomicBool,
+}
+
+impl DataSource for Touchy {
+    async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
+        if block.salt.0 == [0x44; 32] {
+            assert!(self.has_panicked.swap(true, Ordering::Relaxed), "a malformed header");
+        }
+        Ok(())
+    }
+
+    fn release(&self, _: &Digest) -> Result<(), LocalError> {
+        Ok(())
+    }
+
+    fn held(&self) -> Result<Vec<Digest>, LocalError> {
+        Ok(Vec::new())
     }
 }
 

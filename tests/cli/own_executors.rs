@@ -1,13 +1,22 @@
-//! `lattice check-executor`, on sound executors and on one with each flaw.
+//! `lattice check-executor`, on sound executors and on one with each flaw, and a flawed data
+//! source on real nodes.
 
-use crate::{Folder, LATTICE};
+use crate::{Folder, LATTICE, walkthrough::follow_the_manual_with};
 use serde_json::Value;
-use std::{path::Path, process::Command};
+use std::{
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+fn program(example: &str) -> PathBuf {
+    Path::new(LATTICE).with_file_name("examples").join(example)
+}
 
 /// The checks that failed.
 fn failures(example: &str, flaw: &str) -> Vec<Value> {
     let folder = Folder::new();
-    let mut command = Command::new(Path::new(LATTICE).with_file_name("examples").join(example));
+    let mut command = Command::new(program(example));
     command.args(["check-executor", "--json", "--units=1000", "--salt", &"0".repeat(64)]);
     let output = command.env("FLAW", flaw).current_dir(&folder.0).output().unwrap();
     let findings: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -102,4 +111,19 @@ fn a_bad_data_source_is_named() {
         ("blocking-fetch", &[("fetch", "`fetch` slept for over")]),
         ("leak", &[("release", "still lists")]),
     ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_data_source_that_panics_ends_no_node() {
+    let (bin, folder) = (Folder::new(), Folder::new());
+    symlink(program("faulty_chain"), bin.path("lattice")).unwrap();
+    let steps = r#"
+        lattice submit --key producer/shard0.key --slot 44 --salt $(printf %064d 0 | tr 0 4)
+        echo "$(jobs -pr | wc -l) nodes run"
+    "#;
+    let printed = follow_the_manual_with(bin.0.path(), &folder, steps);
+    assert!(printed.contains("slot 44: accept") && printed.contains("4 nodes run"), "{printed}");
+    let logs = ["alice", "bob", "carol"].map(|name| folder.read(&format!("{name}/log")));
+    assert!(logs.concat().contains("the data source panicked: a malformed header"), "{logs:?}");
 }

@@ -71,10 +71,14 @@ impl Validator {
     }
 
     fn start(net: Net, held: Vec<Digest>) -> Self {
+        Self::in_seat(ME, net, held)
+    }
+
+    fn in_seat(me: ValidatorId, net: Net, held: Vec<Digest>) -> Self {
         let ((sender, outputs), rules) =
             (tokio::sync::mpsc::channel(999), net.ledger.rules().clone());
         let (lanes, stats) =
-            spawn(ME, rules, LaneCount::ONE, || Workload, CpuShare::FULL, sender).unwrap();
+            spawn(me, rules, LaneCount::ONE, || Workload, CpuShare::FULL, sender).unwrap();
         let ((fetched, fetches), (released, releases)) = (mpsc::channel(), mpsc::channel());
         let fetcher =
             Fetcher::start(lanes, Steered { fetches: fetched, releases: released, held }).unwrap();
@@ -318,4 +322,38 @@ fn a_fault_shows_only_for_data_that_others_get() {
         me.assert_runs_after(me.fetch());
         assert_eq!(me.stats.snapshot().fault, None);
     }
+}
+
+#[test]
+fn a_validator_whose_data_always_comes_after_the_verdict_is_not_idle() {
+    let mut me = Validator::of_four();
+    for slot in 0..30 {
+        let (block, slow) = (me.submit(block(0, slot)), me.fetch());
+        me.accept_without_it(block);
+        me.wait(20);
+        if me.net.ledger.arrears(ME).is_some() {
+            me.assert_runs_after(slow);
+            me.height(100, &[read(ME, block, valid(100))]);
+        }
+        assert!(!me.net.ledger.work(ME).idle);
+    }
+    assert_eq!(me.net.ledger.work(ME).late_readings, 3);
+}
+
+#[test]
+fn a_block_whose_source_hangs_is_rejected_within_its_minute_even_with_a_third_down() {
+    let (mut net, mut planner) = (Net::new(100, 3, 30), Planner::default());
+    let start =
+        |id| (id, Validator::in_seat(id, Net::cold(net.ledger.rules().clone()), Vec::new()));
+    let mut living = Vec::from_iter((33..100).map(start));
+    let block = net.submit();
+    let verdict = (0..110).find_map(|_| {
+        let passing = living.iter().filter(|(_, it)| it.stats.snapshot().withheld > 0);
+        let mut effects =
+            net.after(500_000, &Vec::from_iter(passing.map(|&(id, _)| unable(id, block))));
+        planner.follow(&net.ledger, &effects);
+        living.iter_mut().for_each(|(_, it)| it.fetcher.observe(&net.ledger, &planner));
+        effects.verdicts.pop()
+    });
+    assert_eq!(verdict.unwrap().reason, Some(Reason::Unavailable));
 }
