@@ -34,7 +34,7 @@ pub fn follow_the_manual_for(most_seconds: u32, folder: &Folder, extra: &str) ->
 }
 
 /// With the `lattice` that is in `bin`.
-fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
+pub fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> String {
     follow(bin, 300, folder, extra)
 }
 
