@@ -1,6 +1,7 @@
 //! P5's minute, for every kind of block, while a hardship sets in and lasts.
 
 mod outages;
+mod sums;
 
 use super::plan;
 use crate::{
