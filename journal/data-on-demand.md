@@ -26,8 +26,10 @@ a tester (a model that wrote none of the code) ended four of seven nodes with on
 
 - **Places.** A limit for each shard under a common total lets a few hanging shards use up the total. So each shard has one place of its own, and takes up to three more from 32 shared ones.
 - **A need belongs to a block, and stored data to a salt.** Otherwise a producer could copy another shard's salt, and either hold up its fetch or get its data deleted.
-- **The pass** is the lane's: `unavailable`, 30 s after the logging. A validator that is asked later waits 10 s or five failures. That wait begins anew for a block that is only in line
-  behind fetches that succeed, or a backlog would get good blocks rejected.
+- **The pass** is the lane's: `unavailable`, 30 s after the logging. It never comes before 10 s of tries, or five failures.
+- **A stuck line.** At first those 10 s also ran while a block waited behind fetches that got nowhere, on the guess that its shard was to blame anyway. The tester sent 20 hanging blocks and then a good one,
+  which was rejected without one request. Waiting for a place would be right but late, at four blocks in 10 s. Cutting tries short, or adding places after a few seconds, would starve a backlog on a slow line.
+  So a shard's limit is lifted once all its fetches are 20 s old.
 - **Release** at the verdict was the first idea. But a validator whose data always comes late proves its work with a reading after the verdict, and needs someone to still serve that block.
   So data stays while any validator owes a reading of it, and 10 s more, since the lanes' ledger is not final yet.
 - **Restarts.** The node could keep a list of its fetches on disk, which would be a new format and a sync for each. It asks the source what it holds instead.

@@ -13,7 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A shard can always have one fetch under way. Its further ones take places that all shards share.
 const PLACES_OF_A_SHARD: usize = 4;
 const SHARED_PLACES: usize = 32;
-/// A validator that is asked when the data is already due waits this long. Less would get good
+/// Once all of a shard's fetches are this old, its other blocks need no place, or they would miss their
+/// minute. The ledger bounds their number. Any sooner, they would swamp a source that is only slow.
+const STUCK_AFTER_US: u64 = 20_000_000;
+/// A block that is first tried when its data is already due gets this long. Less would get good
 /// blocks rejected in a backlog, and more would leave a missing one no verdict within its minute.
 const LEAST_WAIT_US: u64 = 10_000_000;
 const STALLED_AFTER_US: u64 = 10_000_000;
@@ -54,7 +57,7 @@ struct Need {
     /// Whether it is fetched even for a duty that waits for spare time.
     is_worth_hedging: bool,
     holders: Vec<ValidatorId>,
-    /// Since when it has been tried, or its shard's fetches have got nowhere.
+    /// Since when it has been tried. A block that only waits for a place is not missing.
     since_us: Option<u64>,
     errors: u32,
     rests_until_us: u64,
@@ -100,6 +103,10 @@ impl Need {
         }
     }
 
+    fn was_tried_for(&self, time_us: u64, now_us: u64) -> bool {
+        self.since_us.is_some_and(|since_us| now_us >= since_us + time_us)
+    }
+
     fn has_place(&self) -> bool {
         matches!(self.state, State::Fetching | State::Cancelled)
     }
@@ -112,18 +119,32 @@ impl Need {
     }
 }
 
-/// How many fetches each shard has under way.
+/// The fetches that are under way, by shard.
 #[derive(Default)]
-struct Places(BTreeMap<u16, usize>);
+struct Places(BTreeMap<u16, Taken>);
+
+struct Taken {
+    count: usize,
+    is_stuck: bool,
+}
 
 impl Places {
-    fn take(&mut self, shard: u16) {
-        *self.0.entry(shard).or_default() += 1;
+    fn take(&mut self, shard: u16, is_stuck: bool) {
+        let taken = self.0.entry(shard).or_insert(Taken { count: 0, is_stuck });
+        *taken = Taken { count: taken.count + 1, is_stuck: taken.is_stuck && is_stuck };
     }
 
-    fn has_one_for(&self, shard: u16) -> bool {
-        let shared = || self.0.values().sum::<usize>() - self.0.len();
-        self.0.get(&shard).is_none_or(|&own| own < PLACES_OF_A_SHARD && shared() < SHARED_PLACES)
+    fn try_take(&mut self, shard: u16) -> bool {
+        let shared =
+            || self.0.values().map(|it| it.count.min(PLACES_OF_A_SHARD) - 1).sum::<usize>();
+        match self.0.get(&shard) {
+            Some(own) if own.is_stuck => return true,
+            Some(own) if own.count >= PLACES_OF_A_SHARD || shared() >= SHARED_PLACES => {
+                return false;
+            }
+            _ => self.take(shard, false),
+        }
+        true
     }
 }
 
@@ -174,11 +195,6 @@ impl Stock {
                 (need.state, self.misses) = (State::Held, 0);
                 self.figures.fetched += 1;
                 self.figures.fetch_us += time_us;
-                // Blocks that only stand in a line which moves are not missing.
-                let of_shard = self.needs.iter_mut().filter(|(it, _)| it.shard == block.shard);
-                of_shard
-                    .filter(|(_, need)| need.state == State::Lacking && need.errors == 0)
-                    .for_each(|(_, need)| need.since_us = None);
             }
             Err(_) if was_cancelled => {}
             Err(error) => {
@@ -217,7 +233,7 @@ impl Stock {
     fn cancel_and_begin(&mut self, actions: &mut Vec<Action>) {
         let mut places = Places::default();
         for (&block, need) in self.needs.iter_mut().filter(|(_, need)| need.has_place()) {
-            places.take(block.shard);
+            places.take(block.shard, need.was_tried_for(STUCK_AFTER_US, self.now_us));
             if !need.has_duty && need.state == State::Fetching {
                 need.state = State::Cancelled;
                 actions.push(Action::Cancel(block));
@@ -231,14 +247,14 @@ impl Stock {
             if need.state != State::Lacking {
                 continue;
             }
-            need.since_us =
-                need.since_us.or(Some(self.now_us)).filter(|_| need.is_wanted_for(duty));
-            if need.since_us.is_some()
+            let is_wanted = need.is_wanted_for(duty);
+            need.since_us = need.since_us.filter(|_| is_wanted);
+            if is_wanted
                 && need.rests_until_us <= self.now_us
                 && !self.releasing.contains(&need.salt)
-                && places.has_one_for(duty.block.shard)
+                && places.try_take(duty.block.shard)
             {
-                places.take(duty.block.shard);
+                need.since_us.get_or_insert(self.now_us);
                 need.state = State::Fetching;
                 self.kept.insert(need.salt, None);
                 actions.push(Action::Fetch(duty.block, need.holders_for(self.me)));
@@ -253,7 +269,7 @@ impl Stock {
             let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
             let was_overdue =
                 |at_us| duty.logged_us < overdue_before_us(at_us, self.agenda.height_us);
-            let has_waited = need.since_us.is_some_and(|us| self.now_us >= us + LEAST_WAIT_US);
+            let has_waited = need.was_tried_for(LEAST_WAIT_US, self.now_us);
             let is_hopeless = (has_waited && was_overdue(self.now_us))
                 || need.exhausted_us.is_some_and(was_overdue);
             if is_hopeless && need.is_open && need.state != State::Held && !need.has_passed {

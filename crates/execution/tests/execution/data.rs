@@ -242,15 +242,17 @@ fn it_passes_when_the_data_is_due_and_a_fetch_ends_with_its_duty() {
 #[test]
 fn a_block_that_waits_in_a_moving_line_is_not_missing() {
     let mut me = Validator::of_four();
-    let blocks = [0, 1, 2, 3, 4].map(|slot| me.submit(block(0, slot)));
-    let first = [(); 4].map(|()| me.fetch());
-    me.wait(29);
-    first.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
+    let blocks = Vec::from_iter((0..9).map(|slot| me.submit(block(0, slot))));
+    for seconds in [15, 14] {
+        let fetches = [(); 4].map(|()| me.fetch());
+        me.wait(seconds);
+        fetches.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
+    }
     let _last = me.fetch();
     me.wait(9);
     me.assert_quiet();
     me.wait(1);
-    assert_eq!(me.answer(), Output::Pass(blocks[4], PassCause::Unavailable));
+    assert_eq!(me.answer(), Output::Pass(blocks[8], PassCause::Unavailable));
 }
 
 #[test]
@@ -356,4 +358,20 @@ fn a_block_whose_source_hangs_is_rejected_within_its_minute_even_with_a_third_do
         effects.verdicts.pop()
     });
     assert_eq!(verdict.unwrap().reason, Some(Reason::Unavailable));
+}
+
+#[test]
+fn a_good_block_behind_many_that_hang_is_fetched_before_it_is_due() {
+    let mut me = Validator::of_four();
+    me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
+    (0..40).for_each(|slot| _ = me.submit(block(0, slot)));
+    let mut fetches = Vec::from_iter((0..4).map(|_| me.fetch()));
+    me.wait(19);
+    me.assert_quiet();
+    me.wait(1);
+    fetches.extend((4..40).map(|_| me.fetch()));
+    me.assert_runs_after(fetches.pop().unwrap());
+    // Other shards still have all their places.
+    (0..4).for_each(|slot| _ = me.submit(block(1, slot)));
+    fetches.extend((0..4).map(|_| me.fetch()));
 }
