@@ -287,6 +287,11 @@ impl<'a> World<'a> {
             Fault::Truncate(machine, file) => self.machines[machine].truncate(file),
             Fault::Relocate(machine) => self.machines[machine].site = Site::Moved,
             Fault::Trust(machine) => self.machines[machine].trust()?,
+            Fault::Testify(machine) => {
+                let process =
+                    self.machines[machine].serving().context("no node takes the proof")?;
+                process.handle.witness(Vec::new(), self.history.newest_proof())?;
+            }
             Fault::BackupsAsEraEnds => self.backs_up_era_end = true,
             Fault::CrashesAsEraEnds(crash) => self.crashes_at_era_end = Some(crash),
             Fault::CrashAfterHandover(it, crash) => self.crashes_after_handover.push((it, crash)),

@@ -112,6 +112,10 @@ impl History {
         self.headers.last_key_value().map_or(0, |(&height, _)| height)
     }
 
+    pub fn newest_proof(&self) -> Option<Finality> {
+        self.checked.values().next_back().cloned()
+    }
+
     /// Of the newest final header.
     pub fn view(&self) -> u64 {
         self.headers.last_key_value().map_or(0, |(_, header)| header.view)

@@ -153,6 +153,9 @@ pub enum Fault {
     /// While it is down, its operator says that its signing record has all its votes.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     Trust(usize),
+    /// A client gives it the newest proof that any node has served.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
+    Testify(usize),
     /// Each machine is backed up at the last moment before it learns that the first era is over.
     #[cfg_attr(not(test), expect(dead_code, reason = "only written plans have it"))]
     BackupsAsEraEnds,

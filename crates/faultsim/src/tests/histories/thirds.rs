@@ -4,7 +4,10 @@
 use super::Story;
 use crate::{
     Outcome,
-    plan::Aftermath::{EmptyFolder, Kill, PowerCut, RestoredMachine},
+    plan::{
+        Aftermath::{EmptyFolder, Kill, PowerCut, RestoredMachine},
+        Fault,
+    },
 };
 
 const RESTORED: [usize; 2] = [0, 1];
@@ -64,11 +67,10 @@ fn the_rest_go_on_by_themselves_if_the_lost_history_has_the_later_views() {
     assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::Recovered);
 }
 
-/// Those that have strayed are gone before they learn of it.
+/// Those that have strayed are gone before they learn of it, and all the rest have fetched the rival.
 #[test]
-fn a_finalization_stops_the_rival_even_if_its_batches_are_lost_before_anyone_has_fetched_them() {
-    let story = Story::with_snapshots_of_a_third().pass(8).stray().stop(&RESTORED);
-    let story = story.restart(&WITNESSES, Kill, 0);
-    let story = Story { now: story.now + 150, ..story }.restart(&WITNESSES, EmptyFolder, 0);
-    assert_eq!(story.pass(60).heal(&THE_REST).outcome, Outcome::WaitsForEver);
+fn a_clients_finalization_stops_the_rival_though_no_one_has_its_batches() {
+    let story = beside_two_locks().stop(&RESTORED).pass(10).each(&LAGGARDS, Fault::Testify);
+    let summary = story.pass(90).then(Fault::GiveUp(THE_REST.into())).pass(30).heal(&THE_REST);
+    assert!(summary.verdicts_given_up > 0, "only operators may give them up: {summary:?}");
 }
