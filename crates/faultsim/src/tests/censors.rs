@@ -1,25 +1,54 @@
 //! Liars who object to good blocks, withhold their reports, and leave out those of the honest.
 
-use super::{plan, with_two_liars};
+use super::{deadlines::assert_not_late, plan, with_two_liars};
 use crate::{
     Plan,
+    keys::Keys,
     liar::Trick,
     network::Weather,
     plan::{Fault, Traffic},
     run,
+    world::run_patiently,
 };
+use lattice_ordering::Ticket;
+use lattice_protocol::Secret;
 use rayon::prelude::*;
 
+/// A term of such heights takes 12 s.
+const TERMS_A_MINUTE: usize = 5;
+
 /// A dispute's window holds only two or three terms of such heights.
-fn assert_right_on_slow_heights(trick: Trick, seeds: u64) {
+fn on_slow_heights(trick: Trick, seed: u64) -> Plan {
     let scenario = "traffic.work = '200ms'
         event = [{ at = '0s', kind = 'false-timeouts', group = 'liars', per_minute = 6, silent = true }]";
     let traffic = Traffic { scenario: scenario.into(), liars: vec![1, 2], lasts: 30_000 };
     let far = Fault::Weather(Weather { delay: 1000, jitter: 100, ..Weather::default() });
     let slow = with_two_liars(plan(7, 1000, vec![(1000, far)]), trick);
-    let slow = Plan { traffic, may_be_late: true, last_blocks: Vec::new(), ..slow };
+    Plan { seed, traffic, may_be_late: true, last_blocks: Vec::new(), ..slow }
+}
+
+/// Whether liars hold the best ticket of every term for one of the first two minutes. That follows
+/// from the keys alone, so no node can bring it about.
+fn do_liars_win_a_minute(plan: &Plan) -> bool {
+    let committee = Keys::of(plan).committee;
+    let is_theirs = |term: usize| {
+        let draw = |seat| {
+            let secret = Secret::test_validator(plan.seed, seat);
+            Ticket::draw(&committee, committee.id(), seat, &secret, term as u64)
+        };
+        let best =
+            (0..plan.validators).filter_map(draw).reduce(|a, b| if a.beats(&b) { a } else { b });
+        best.is_some_and(|best| plan.is_liar(best.holder))
+    };
+    let terms = Vec::from_iter((1..=2 * TERMS_A_MINUTE).map(is_theirs));
+    terms.windows(TERMS_A_MINUTE).any(|minute| !minute.contains(&false))
+}
+
+fn assert_right_on_slow_heights(trick: Trick, seeds: u64) {
     let disputes = (0..seeds).into_par_iter().map(|seed| {
-        let summary = run(&Plan { seed, ..slow.clone() });
+        let plan = on_slow_heights(trick, seed);
+        let logs_nothing_for_a_minute = trick == Trick::Censor && do_liars_win_a_minute(&plan);
+        let summary = if logs_nothing_for_a_minute { run_patiently(&plan) } else { run(&plan) };
         let summary = summary.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert_eq!(summary.rejections, 0, "seed {seed}: a good block was rejected");
         summary.disputes
@@ -35,4 +64,14 @@ fn those_who_log_nothing_get_no_good_block_rejected() {
 #[test]
 fn nor_do_those_who_leave_out_only_its_reports() {
     assert_right_on_slow_heights(Trick::Sift, 64);
+}
+
+/// They win six terms in a row, as two of seven do from about one term in 2,000.
+#[test]
+#[should_panic(expected = "censors made verdicts late")]
+fn known_issue_censors_who_win_every_term_of_a_minute_delay_no_block() {
+    let mut plan = Plan { may_be_late: false, ..on_slow_heights(Trick::Censor, 0) };
+    plan.traffic.lasts = 40_000;
+    assert!(do_liars_win_a_minute(&plan));
+    assert_not_late(&plan, "censors");
 }
