@@ -25,4 +25,5 @@ The sound wasm executor, at idle priority on a shared 32-vCPU virtual machine. T
 | The probe's jitter: 30% | The upper quartile of the ratios between calls in a row | 23% | The same in the calmest twentieth of stretches of 32 calls | 9% |
 
 Neither first measure failed, but both stood too near their limits. The scatter that `lattice probe` prints cannot serve: this host alone moved the probe between 117 and 252 µs.
-For that reason slow drift fails only beyond four times, and a probe that drifts by less passes.
+So slow drift fails only beyond three times, and a probe that drifts by less passes. A limit of four let the tester's fourfold probe pass in 5 of 11 runs.
+Within one check the host moved the sound probe by at most 1.86 times, in 150 runs.

@@ -13,7 +13,7 @@ const LENGTHS: RangeInclusive<Duration> = Duration::from_micros(10)..=Duration::
 /// In the calmest stretches of calls. The host's noise comes and goes, and the probe's own stays.
 const MOST_JITTER: f64 = 1.3;
 /// Between the quickest and the slowest tenth of all calls.
-const MOST_DRIFT: f64 = 4.0;
+const MOST_DRIFT: f64 = 3.0;
 const UNSTEADY: &str = "Do exactly the same work at each call, on the same data, and let nothing pile up between calls.";
 
 pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
@@ -29,7 +29,7 @@ pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
     times.sort();
     let [low, median, high] = [1, 5, 9].map(|tenths| times[times.len() * tenths / 10]);
     let found = format!(
-        "a call takes {median:.1?}, and one in four differs from the last by {:.0}% or more",
+        "a call takes {low:.1?} to {high:.1?}, and on a calm host differs from the last by {:.0}%",
         100.0 * (jitter - 1.0)
     );
     if !LENGTHS.contains(&median) {
