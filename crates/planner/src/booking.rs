@@ -1,12 +1,6 @@
 //! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
 
-use crate::{
-    door::Room,
-    hearing::Hearing,
-    rescue::Rescue,
-    round::Round,
-    task::{DutyKind, Priority},
-};
+use crate::{door::Room, hearing::Hearing, rescue::Rescue, round::Round, task::Priority};
 use lattice_ledger::{Class, Dispute};
 
 /// What one height's booking leaves for the next.
@@ -23,13 +17,12 @@ impl Booking {
         let mut by_turn = Vec::from_iter(0..round.blocks.len());
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
 
+        limit_hearings(&mut round, &by_turn);
         book_the_urgent(&mut round, &by_turn);
         let mut crews = round.crews_in_order();
         // In a flood of bad blocks their classes alone fill the lanes, and verdicts come before slashes.
         let is_flood = self.are_seats_behind(&round) && is_storm_coming(&round);
         crews.retain(|&block| !is_flood || round.blocks[block].dispute().is_some());
-        // A head start would hold back the votes that such a block needs.
-        crews.retain(|&block| round.plans[block].hearing != Hearing::Quorum);
         let ahead = self.disputes_ahead(&round, &crews, is_flood);
         ahead.iter().for_each(|&block| _ = round.staff(block, Priority::Seated));
 
@@ -53,7 +46,6 @@ impl Booking {
             round.ask_while_heights_remain(&by_turn);
         }
         crews.retain(|&block| ahead.contains(&block) || round.staff_behind_seats(block));
-        poll_for_scattered_backers(&mut round, &by_turn);
         // A full log explains any silence, and has no room for answers that may not be needed.
         if !round.lateness.is_log_full {
             calls.into_iter().for_each(|(block, call)| round.hedge(block, call));
@@ -94,17 +86,14 @@ fn is_storm_coming(round: &Round) -> bool {
     round.forecast.for_each_lane(round.disputes + coming) > round.settings.few_disputes_max
 }
 
-/// W8: a few liars anywhere in the order can call for this, so it gets only what disputes leave. In a
-/// storm no dispute would follow in time, and no refusal waits.
-fn poll_for_scattered_backers(round: &mut Round, by_turn: &[usize]) {
+/// W8: a few liars anywhere in the order can call for a quorum's votes, on any number of blocks. And in
+/// a storm no dispute would follow in time.
+fn limit_hearings(round: &mut Round, by_turn: &[usize]) {
     let (is_storm, mut places) = (is_storm_coming(round), 0..round.settings.calm_disputes_max);
     for &block in by_turn {
-        let plan = &mut round.plans[block];
-        let needs_a_poll = plan.hearing == Hearing::Quorum && plan.is_opposed;
-        if is_storm || (needs_a_poll && places.next().is_none()) {
-            plan.hearing = Hearing::Over;
-        } else if needs_a_poll {
-            round.ask_everyone(block, DutyKind::Check, Priority::Booked);
+        let hearing = &mut round.plans[block].hearing;
+        if is_storm || (*hearing == Hearing::Quorum && places.next().is_none()) {
+            *hearing = Hearing::Over;
         }
     }
 }

@@ -5,7 +5,7 @@
 //! no longer at the front. Those count only once a quorum has voted.
 
 use crate::{margins::Goal, settings::Settings};
-use lattice_ledger::{Ledger, OpenBlock, Vote, helps_refuse};
+use lattice_ledger::{Ledger, OpenBlock, Vote, helps_refuse, rejecting_margin};
 use lattice_protocol::ValidatorId;
 use std::collections::BTreeMap;
 
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 pub(crate) enum Hearing {
     /// Its backers may be yet to answer.
     Backers,
-    /// Enough have staked on it, but not at the front. Everyone runs it.
+    /// Enough have staked on it, but not at the front. Its crew votes on it.
     Quorum,
     Over,
 }
@@ -27,13 +27,22 @@ pub(crate) struct Unlogged {
 
 impl Hearing {
     /// For a block that has neither backers nor a class.
-    pub fn of(settings: &Settings, ledger: &Ledger, open: &OpenBlock, step_us: u64) -> Self {
+    pub fn of(
+        settings: &Settings,
+        ledger: &Ledger,
+        open: &OpenBlock,
+        is_opposed: bool,
+        step_us: u64,
+    ) -> Self {
         let (rules, age_us) = (ledger.rules_of(open), ledger.now_us() - open.logged_us);
         let is_young = age_us < settings.backers_hearing.of(rules.back_limit_us, step_us);
         let may_be_backed = || !possible_front(ledger, open, |id| open.vote(id)).is_empty();
         if age_us + settings.last_heights * step_us >= settings.longest_hearing_us {
             Self::Over
-        } else if stakes(ledger, open) >= rules.backers.into() && !(is_young && may_be_backed()) {
+        } else if is_opposed
+            && stakes(ledger, open) >= rules.backers.into()
+            && !(is_young && may_be_backed())
+        {
             Self::Quorum
         } else if is_young {
             Self::Backers
@@ -61,6 +70,13 @@ impl Hearing {
             && ledger.backing_prefix(open, vote).is_none()
             && is_worthwhile()
     }
+}
+
+/// How many more votes against it can make no margin, wherever they lie.
+pub(crate) fn harmless_votes(ledger: &Ledger, open: &OpenBlock) -> usize {
+    let rules = ledger.rules_of(open);
+    let against = open.count_votes(|vote| helps_refuse(rules, open, vote));
+    rules.majority().min(rejecting_margin(rules).into()).saturating_sub(against + 1)
 }
 
 /// How many plain reports vouch for it.

@@ -1,6 +1,6 @@
 use crate::{harness::*, planned::Planned};
 use lattice_ledger::Class;
-use lattice_planner::{Pool, Priority};
+use lattice_planner::Pool;
 use lattice_protocol::*;
 
 /// Each of these passes on the block, and a leader logs what it will.
@@ -9,6 +9,11 @@ fn offer_passes(net: &mut Planned, by: &[ValidatorId], block: BlockRef) {
     by.iter().for_each(|&by| pool.add(by, vec![pass(by, block)]));
     let entries = pool.select(&net.net.ledger, &net.planner, 1500, |_| true).entries;
     net.log(entries);
+}
+
+/// How many are asked for their votes.
+fn voters(net: &Planned, block: BlockRef) -> usize {
+    (0..300).filter(|&id| net.duty(id, block).is_some_and(|duty| duty.may_pass)).count()
 }
 
 fn bad_block() -> (Planned, BlockRef, Vec<ValidatorId>) {
@@ -52,13 +57,10 @@ fn vouches_far_down_the_order_get_a_quorums_votes_and_then_back_the_block() {
     let (mut net, block, order) = bad_block();
     let liars = [order[70], order[150], order[290]];
     net.report(&liars, block, valid(400));
-    offer_passes(&mut net, &order[..20], block);
-    assert!(
-        net.duty(order[250], block)
-            .is_some_and(|it| it.priority == Priority::Booked && it.may_pass)
-    );
-    for voters in [50, 170, 210] {
-        offer_passes(&mut net, &order[..voters], block);
+    offer_passes(&mut net, &order[..40], block);
+    assert!(voters(&net, block) >= 200);
+    for count in [50, 170, 210] {
+        offer_passes(&mut net, &order[..count], block);
     }
     assert_bad_and_backed_by(&net, block, &liars);
 }
@@ -80,6 +82,6 @@ fn three_liars_cannot_make_everyone_run_many_blocks() {
         let vouches = order[..3].iter().map(|&by| report(by, block, valid(400))).collect();
         net.log(<[Vec<_>]>::concat(&[passes, vouches]));
     }
-    let polled = blocks.iter().filter(|&&it| net.called(it, Priority::Booked).len() > 200);
+    let polled = blocks.iter().filter(|&&it| voters(&net, it) >= 200);
     assert_eq!(polled.count(), 3);
 }
