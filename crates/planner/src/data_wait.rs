@@ -6,7 +6,7 @@
 /// Lesser waits are within the forecast's error, and the grace that lateness has.
 const LEAST_US: u64 = 600_000;
 /// The dead must still be found out while their stand-ins have time to fetch the data.
-const MOST_US: u64 = 20_000_000;
+pub(crate) const MOST_US: u64 = 20_000_000;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct DataWait {

@@ -62,6 +62,16 @@ fn no_one_is_blamed_for_a_block_that_most_do_not_answer() {
 }
 
 #[test]
+fn a_block_whose_data_may_be_on_its_way_gets_no_further_seats() {
+    let mut net = net();
+    let block = net.act(Net::submit);
+    net.wait(30);
+    assert_eq!(net.called(block, Seated).len(), 15);
+    net.wait(4);
+    assert!(net.called(block, Seated).len() > 30);
+}
+
+#[test]
 fn no_more_than_a_third_are_named_however_many_are_late() {
     let mut net = net();
     // Each block's last five seats are silent, and in the end nearly everyone has held one.
