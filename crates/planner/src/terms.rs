@@ -26,9 +26,10 @@ impl Terms {
         lateness: &Lateness,
     ) {
         self.owed_heights = self.owed_heights.saturating_sub(1);
-        // A change of leader costs the log a round of votes.
-        let has_log_room =
-            !lateness.is_log_full && forecast.step_us <= settings.short_terms_height_us;
+        // A change of leader costs the log a round of votes. The longer height that follows has the
+        // fuller batch, and that alone must not end short terms.
+        let has_log_room = (self.are_short || !lateness.is_log_full)
+            && forecast.step_us <= settings.short_terms_height_us;
         self.are_short = self.owed_heights
             < settings.short_terms_max * settings.heights_a_short_term
             && forecast.full_percent > settings.short_terms_from.of(100)
