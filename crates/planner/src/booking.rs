@@ -18,6 +18,9 @@ impl Booking {
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
 
         limit_hearings(&mut round, &by_turn);
+        // In a backlog every block is old, and no lane has time for a run that may not be needed.
+        let mut calls =
+            if self.are_seats_behind(&round) { Vec::new() } else { round.seat_overdue(&by_turn) };
         book_the_urgent(&mut round, &by_turn);
         let mut crews = round.crews_in_order();
         // In a flood of bad blocks their classes alone fill the lanes, and verdicts come before slashes.
@@ -28,12 +31,14 @@ impl Booking {
 
         let rescued = self.rescue.choose(&round, self.room.are_lanes_full);
         rescued.into_iter().for_each(|block| round.ask_the_unseated(block));
-        let mut calls = Vec::new();
         for &block in &by_turn {
             let open = round.blocks[block];
             if open.dispute().is_some() && open.band.is_none() {
                 round.seat_for_band(block);
-            } else if open.class.is_none() && Room::is_worth_planning(&round) {
+            } else if open.class.is_none()
+                && !round.plans[block].is_overdue
+                && Room::is_worth_planning(&round)
+            {
                 calls.push((block, round.seat(block)));
             }
         }

@@ -48,6 +48,7 @@ impl Review<'_> {
                 true => turns.turn_us(self.settings, open, plan.ticket),
                 false => open.logged_us,
             };
+            plan.is_overdue = false;
             plan.shares.clear_tasks();
             plan
         };

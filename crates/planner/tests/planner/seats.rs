@@ -28,7 +28,7 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     net.wait(1);
     assert_eq!(net.called(block, Spare), net.net.order(block)[15..17]);
     net.wait(1);
-    assert_eq!(net.called(block, Seated).len(), 3);
+    assert_eq!(net.called(block, Urgent)[..3], [5, 15, 16].map(|at| net.net.order(block)[at]));
     net.read(&net.net.order(block)[15..17], block, valid(400));
     net.wait(3);
     assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
@@ -50,6 +50,31 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
         let holds_a_seat = net.net.order(block)[..15].contains(&silent);
         assert_eq!(net.called(block, Seated).len(), if holds_a_seat { 17 } else { 15 });
     }
+}
+
+#[test]
+fn an_overdue_block_counts_on_stand_ins_who_have_been_heard_since_its_logging() {
+    let mut net = net();
+    let [block, other] = [(); 2].map(|()| net.act(Net::submit));
+    let order = net.net.order(block);
+    net.read(&order[..14], block, valid(400));
+    // The last seat and the first stand-in may have died together.
+    net.read(&order[16..30], other, valid(400));
+    net.wait(2);
+    assert_eq!(net.called(block, Urgent)[..4], [14, 16, 17, 18].map(|at| order[at]));
+}
+
+#[test]
+fn only_the_oldest_quarter_of_the_blocks_go_first_for_being_overdue() {
+    let mut net = Planned::new(300, 3, 12);
+    let blocks = [(); 8].map(|()| net.act(Net::submit));
+    let answers = blocks.map(|block| {
+        Vec::from_iter(net.net.order(block)[..14].iter().map(|&by| read(by, block, valid(400))))
+    });
+    net.log(answers.concat());
+    net.wait(2);
+    let are_urgent = blocks.map(|block| !net.called(block, Urgent).is_empty());
+    assert_eq!(are_urgent, std::array::from_fn(|nth| nth < 3));
 }
 
 #[test]
