@@ -42,7 +42,7 @@ without the mend: that witness fetches the final line first, and so never holds 
 Two witnesses could join on the laggards' word in 110 ms, and vote for the rival before the restored nodes next asked
 them, 1 s later. Nothing became final. But they then counted as strays, and `genesis --continue` prefers a line that its
 node has voted for in a hold. A holder now asks back at once whoever it has not heard. That narrows the race to a round
-trip, and does not exclude it.
+trip, and does not exclude it. So the command also asks for `--accept-loss` if the folder's own node has strayed.
 
 ## What is left
 

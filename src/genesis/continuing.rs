@@ -102,8 +102,15 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     };
     let ahead = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
     let mut doubts = Vec::from_iter(ahead.map(Holding::to_string));
+    let own = folder.label().map(|label| label.validator);
+    let (itself, others): (Vec<_>, Vec<_>) =
+        statuses.iter().partition(|it| Some(it.validator) == own);
+    // Even a witness has, if it voted with the others before they had heard it.
+    doubts.extend(have_some_strayed(&itself).then(|| {
+        "its node has strayed, so its newest batches may replace some that were served".into()
+    }));
     if have_some_strayed(&statuses) || last.height > final_height + USUALLY_UNFINALIZED {
-        doubts.extend(possible_witnesses(&folder, &statuses).map(|validator| {
+        doubts.extend(possible_witnesses(&others).map(|validator| {
             format!(
                 "validator {validator} may hold other batches of these heights, which were served. \
                  Take the folder of a node that was up until the disks went back"
@@ -148,12 +155,11 @@ fn have_some_strayed(nodes: &[&Status]) -> bool {
     nodes.iter().any(|it| it.wait == Some(Wait::Strayed))
 }
 
-/// Other nodes that cannot join. Their status does not tell a witness from one that had lagged, and
+/// Those that cannot join. Their status does not tell a witness from one that had lagged, and
 /// then notarized a rival with those that strayed.
-fn possible_witnesses(folder: &FolderView, nodes: &[&Status]) -> impl Iterator<Item = ValidatorId> {
+fn possible_witnesses(nodes: &[&Status]) -> impl Iterator<Item = ValidatorId> {
     let waiting = nodes.iter().filter(|it| matches!(it.wait, Some(Wait::Intact { .. })));
-    let own = folder.label().map(|label| label.validator);
-    waiting.map(|it| it.validator).filter(move |&validator| Some(validator) != own)
+    waiting.map(|it| it.validator)
 }
 
 fn newest_in(

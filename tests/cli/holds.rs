@@ -67,6 +67,8 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
     homes.start(3);
     homes.until(0, async |api| Some(api.status().await.ok()?.wait == Some(Wait::Strayed))).await;
     assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
+    let from_a_stray = format!("{continued} --data 0/data --ask {}", homes.address(0));
+    homes.folder.says(&from_a_stray, 2, "its node has strayed");
 
     let asking = format!("--ask {} {}", homes.address(0), homes.address(3));
     homes.kill(2);
