@@ -34,7 +34,8 @@ a tester (a model that wrote none of the code) ended four of seven nodes with on
   So data stays while any validator owes a reading of it, and 10 s more, since the lanes' ledger is not final yet.
 - **Restarts.** The node could keep a list of its fetches on disk, which would be a new format and a sync for each. It asks the source what it holds instead.
 - **Hedges** fetch only once the block has a vote, or after 10 s if they are within twice the sample. The planner invites every idle lane to a block that is unanswered for 10 s.
-  With 300 validators and a hanging source, 70 fetch at 11 s, where 300 have the duty. With none or a third down, among 100 or 300, such a block was rejected after 30 to 31 s (20 runs in log time).
+  With 300 validators and a hanging source, 70 fetch at 11 s, where 300 have the duty. That was not enough: the planner went on to seat 105 at 14 s, and all at 23 s.
+  It now waits until the data is due, and 70 fetch among 100, 300 or 900. The block is rejected after 30 s, or up to 40 s with a third down, where it was 31 s (24 runs in log time).
 
 ## Figures
 
