@@ -410,10 +410,9 @@ impl Link {
             && let Content::Delivery { body: Body::Fragment(place, _), .. } = content
         {
             let follows_a_gap = !peer.admission.has_seen(serial.saturating_sub(1));
-            self.loss.note_fragment(follows_a_gap);
             // A gap after a long silence may be of any age, such as that of an outage.
-            if follows_a_gap && peer.opened.is_some_and(|at| now - at < CHECK_EVERY) {
-                self.loss.note_loser(sender, now);
+            if peer.opened.is_some_and(|at| now - at < CHECK_EVERY) {
+                self.loss.note_fragment(sender, follows_a_gap, now);
             }
             if follows_a_gap && place.index > 0 {
                 self.uplink.note_loss(sender, 0.0);

@@ -19,8 +19,11 @@ pub struct Loss {
 }
 
 impl Loss {
-    pub fn note_fragment(&mut self, follows_a_gap: bool) {
+    pub fn note_fragment(&mut self, peer: ValidatorId, follows_a_gap: bool, now: Instant) {
         self.share += (f64::from(follows_a_gap) - self.share) / SAMPLES;
+        if follows_a_gap {
+            self.note_loser(peer, now);
+        }
     }
 
     pub fn note_loser(&mut self, peer: ValidatorId, now: Instant) {

@@ -86,3 +86,21 @@ fn a_third_that_skips_datagrams_cannot_make_the_network_look_lossy() {
     assert_eq!(loss_seen(10), 0.0);
     assert!(loss_seen(20) > 0.1);
 }
+
+#[test]
+fn what_was_lost_in_an_outage_does_not_make_the_network_look_lossy_later() {
+    let mut mesh = Mesh::new(31, 0);
+    let mut all_send = |loss, times: usize| {
+        mesh.loss = loss;
+        for sender in (1..31).cycle().take(30 * times) {
+            mesh.send(sender, &[0], vec![0; 100]);
+            mesh.idle(SECOND / 100);
+        }
+        mesh.idle(3 * SECOND);
+        mesh.links[0].loss()
+    };
+    assert!(all_send(0.3, 10) > 0.1);
+    all_send(0.0, 30);
+    all_send(1.0, 1);
+    assert!(all_send(0.0, 1) < 0.005);
+}
