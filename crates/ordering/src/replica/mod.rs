@@ -127,6 +127,8 @@ pub struct Replica {
     proposals: BTreeMap<u64, Held>,
     assemblies: BTreeMap<u64, Assembly>,
     spread: Option<Spread>,
+    /// The view in which each peer last sent this node a vote or a piece.
+    helped_in: BTreeMap<ValidatorId, u64>,
     /// The bytes a second that this node can send.
     line: f64,
     /// The share of datagrams that do not reach it.
@@ -190,6 +192,7 @@ impl Replica {
             proposals: BTreeMap::new(),
             assemblies: BTreeMap::new(),
             spread: None,
+            helped_in: BTreeMap::new(),
             line: ORDINARY_LINE,
             loss: 0.0,
             own_votes: BTreeMap::new(),
@@ -291,6 +294,9 @@ impl Replica {
     }
 
     pub fn receive(&mut self, from: ValidatorId, message: Message, now: Instant) {
+        if matches!(message, Message::Vote(_) | Message::Piece(_)) {
+            self.helped_in.insert(from, self.progress().view);
+        }
         match message {
             Message::Proposal { proposal, relay_to } => {
                 self.on_proposal(from, *proposal, relay_to, now);

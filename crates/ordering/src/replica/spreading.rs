@@ -2,7 +2,7 @@
 
 use super::{Replica, collecting::MOST_COPIES};
 use crate::{
-    Cut, Message, ORDINARY_LINE, Parcel, Piece, Proposal, Route, Shape,
+    Cut, Message, ORDINARY_LINE, Parcel, Piece, Progress, Proposal, Route, Shape, TERM_VIEWS,
     shape::{LONGEST_ON_THE_LINES, LOSSY_FROM},
     timers::LONG_ROUND_TRIP,
 };
@@ -133,6 +133,13 @@ impl Replica {
         self.certificates.opening().is_some_and(|it| it.certificate.signers.contains(peer))
     }
 
+    /// A certificate names only the quickest two-thirds, and the lines of the rest would stand idle.
+    fn has_just_helped(&self, peer: ValidatorId) -> bool {
+        let Progress { view, notarized, .. } = self.progress();
+        let since = notarized.max(view.saturating_sub(TERM_VIEWS));
+        self.helped_in.get(&peer).is_some_and(|&helped| helped >= since)
+    }
+
     /// Sends the proposal to at most about √n relays, each of whom passes it to a share of `peers`.
     fn spread_whole(&mut self, view: u64, mut peers: Vec<ValidatorId>) {
         let (proposal, width) = (self.proposals[&view].proposal.clone(), self.relay_width());
@@ -171,11 +178,13 @@ impl Replica {
 
     /// Those who are to bring pieces to `audience`, the best first.
     fn helpers(&mut self, voters: Vec<ValidatorId>, audience: &Signers) -> Vec<ValidatorId> {
-        let (lively, others) = audience.iter().partition(|&peer| self.has_opened_view(peer));
+        let is_lively = |&peer: &_| self.has_opened_view(peer) || self.has_just_helped(peer);
+        let (lively, others) = audience.iter().partition(is_lively);
         let mut helpers = Vec::new();
         for mut next_best in [voters, lively, others] {
             if helpers.len() * COPIES_FROM_A_VOTER < audience.count() {
                 next_best.shuffle(&mut self.rng);
+                next_best.sort_by_key(|&peer| !self.has_opened_view(peer));
                 helpers.append(&mut next_best);
             }
         }

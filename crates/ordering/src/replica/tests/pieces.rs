@@ -2,8 +2,9 @@
 
 use super::network::{ME, Network, PEERS, sent};
 use crate::{
-    Action, Ballot, Cut, MAX_PROPOSAL_BYTES, Message, ORDINARY_LINE, Parcel, Piece, Proposal,
-    Route, Shape, fixtures::secret,
+    Action, Ballot, Batch, Cut, MAX_PROPOSAL_BYTES, Message, ORDINARY_LINE, Parcel, Piece,
+    Proposal, Route, Shape,
+    fixtures::{certify, secret},
 };
 use lattice_protocol::{Digest, Signers, ValidatorId};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -218,4 +219,21 @@ fn pieces_that_their_notarization_has_overtaken_still_give_the_batch() {
     network.certify(*proposal.ballot());
     let actions = deliver(&mut network, relay, &parcels[1..NEEDED]);
     assert!(matches!(actions.last(), Some(Action::Hold(batch)) if *batch == proposal.batch));
+}
+
+#[test]
+fn those_whose_votes_came_too_late_carry_pieces_too_and_the_silent_do_not() {
+    let mut network = Network::joined_among(13, <_>::default());
+    network.replica.set_fit_to_lead(true);
+    network.replica.set_line(Some(1e5), 0.0);
+    let ballot = Ballot::nullify(1);
+    network.receive(1, Message::Certified(certify(&network.committee, 9, ballot)));
+    for late in [9, 10] {
+        network.receive(late, Message::Vote(ballot.sign(network.committee.id(), &secret(late))));
+    }
+    (0..40).for_each(|_| _ = network.step());
+    let batch = Batch { header: <_>::default(), body: vec![0; 30_000].into() };
+    network.replica.propose(batch, network.now);
+    let carriers = sent(network.replica.take_actions()).into_iter().map(|(to, _)| to);
+    assert_eq!(Vec::from_iter(Signers::from_iter(carriers).iter()), Vec::from_iter(1..=10));
 }
