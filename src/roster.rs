@@ -73,7 +73,7 @@ impl Watcher {
         let producers = &committee.genesis().producers;
         let gap = Gap::between((ledger, producers), roster, |key| holding(&succession, key));
         let gap = gap.with_context(|| name.clone())?;
-        let changes = gap.groups().map(<[_]>::len).into_iter().sum();
+        let changes = gap.changes_to_come();
         let state = match clerk::contrary_motion(&gap, ledger) {
             Some(motion) => RosterState::Opposed { motion },
             None if changes == 0 => RosterState::Matched,

@@ -26,10 +26,16 @@ pub struct Gap {
     /// A newcomer takes a leaver's seat if there is one, so the leaver stays until it has arrived.
     pub seatings: Vec<Change>,
     pub vacatings: Vec<Change>,
+    /// Payments to newcomers whose seats have passed, which must wait for the handover.
+    later_payments: usize,
 }
 
 fn coming(ledger: &Ledger) -> impl DoubleEndedIterator<Item = &Change> {
     ledger.scheduled().iter().flat_map(|passed| &passed.motion.changes)
+}
+
+fn is_being_given(ledger: &Ledger, seat: ValidatorId) -> bool {
+    coming(ledger).any(|it| it.gives_a_seat() && it.validator() == Some(seat))
 }
 
 fn after(holding: Holding, key: &HexBytes<32>, change: &Change) -> Holding {
@@ -76,13 +82,22 @@ impl Gap {
                 }
             }
         };
-        let payments = stayers.iter().map(|(&seat, elected)| due_payment(ledger, seat, elected));
+        // Until a newcomer is seated, the count of payments is that of the seat's last operator.
+        let (unseated, seated): (Vec<_>, Vec<_>) =
+            stayers.iter().partition(|&(&seat, _)| is_being_given(ledger, seat));
+        let payments =
+            seated.into_iter().map(|(&seat, elected)| due_payment(ledger, seat, elected));
         Ok(Self {
             shards: shard_changes((ledger, present), roster)?,
             stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
             seatings: newcomers.into_values().map(seat).collect(),
             vacatings: leavers.map(|validator| Change::VacateSeat { validator }).collect(),
+            later_payments: unseated.iter().map(|(_, it)| it.stake_changes.len()).sum(),
         })
+    }
+
+    pub fn changes_to_come(&self) -> usize {
+        self.groups().map(<[_]>::len).into_iter().sum::<usize>() + self.later_payments
     }
 
     pub fn groups(&self) -> [&[Change]; 4] {
@@ -95,11 +110,9 @@ fn due_payment(
     validator: ValidatorId,
     elected: &Elected,
 ) -> anyhow::Result<Option<Change>> {
-    let is_given = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
     let made = ledger.stake_changes(validator);
     let due = elected.stake_changes.iter().find(|it| it.number >= made);
-    // Until a newcomer is seated, the count is that of the seat's last operator.
-    let Some(&Payment { number, amount }) = due.filter(|_| !coming(ledger).any(is_given)) else {
+    let Some(&Payment { number, amount }) = due else {
         return Ok(None);
     };
     ensure!(number == made, "it lacks stake change number {made} of validator {validator}");

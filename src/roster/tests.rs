@@ -189,6 +189,17 @@ fn shards_follow_and_each_payment_is_made_once() {
 }
 
 #[test]
+fn no_roster_is_matched_while_a_newcomers_payment_is_to_come() {
+    let (mut network, mut roster) = (Network::new(4), roster(0..5));
+    roster.validators[4].stake_changes = vec![Payment { number: 0, amount: 9 }];
+    network.follow(&roster, 20);
+    assert_eq!((network.ledger.seats().count(), network.ledger.coming_seats().count()), (4, 5));
+    assert_eq!(network.gap(&roster).unwrap().changes_to_come(), 1);
+    network.follow(&roster, 200);
+    assert_eq!(network.gap(&roster).unwrap().changes_to_come(), 0);
+}
+
+#[test]
 fn only_a_motion_that_matches_in_every_part_is_approved() {
     let wanted = roster((0..9).chain([20]));
     let Elected { identity, address, .. } = elected(20);
