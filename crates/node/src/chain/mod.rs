@@ -9,7 +9,7 @@ pub use pile::Pile;
 pub use replay::replay;
 pub use state::State;
 
-use crate::{NodeError, Settled};
+use crate::{NodeError, Settled, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
@@ -83,6 +83,8 @@ pub struct Chain {
     tip: Arc<State>,
     /// Unsettled batches, and when each arrived.
     held: BTreeMap<Digest, (Batch, Instant)>,
+    /// See [`Self::note_drift`].
+    noted_drift: Option<(Digest, Drift)>,
     /// In the order of their execution.
     states: VecDeque<Arc<State>>,
     /// Settled batches, oldest first.
@@ -99,6 +101,7 @@ impl Chain {
             tip: settled.clone(),
             settled,
             held: BTreeMap::new(),
+            noted_drift: None,
             states: VecDeque::new(),
             recent: VecDeque::new(),
             snapshots: VecDeque::new(),
@@ -161,6 +164,15 @@ impl Chain {
     /// for those who vote. Else this node would add that wait to log time when it leads.
     pub fn note_early(&mut self, digest: &Digest, now: Instant) {
         self.held.entry(*digest).and_modify(|(_, seen)| *seen = now);
+    }
+
+    /// For a proposal that is not executed as it comes. Its time must not be judged by when it is.
+    pub fn note_drift(&mut self, digest: Digest, drift: Drift) {
+        self.noted_drift = Some((digest, drift));
+    }
+
+    pub fn noted_drift(&self, digest: &Digest) -> Option<Drift> {
+        self.noted_drift.filter(|(noted, _)| noted == digest).map(|(_, drift)| drift)
     }
 
     /// Forgets batches from before `view`, which a snapshot is about to replace.
@@ -234,7 +246,7 @@ impl Chain {
         let drift = parent.drift.after_certified(step_us, *seen);
         let drift = drift.across(parent.header.view, header.view, *seen);
         let state = parent
-            .certified_child(header, body, drift)
+            .certified_child(header, body, self.noted_drift(digest).unwrap_or(drift))
             .filter(|state| state.digest == *digest)
             .ok_or(NodeError::Diverged(header.height))?;
         Ok(self.insert(state))

@@ -12,7 +12,7 @@ use crate::{
 };
 use lattice_ordering::Batch;
 use lattice_planner::Selection;
-use lattice_protocol::{Digest, ValidatorId};
+use lattice_protocol::{Digest, Header, ValidatorId};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -29,7 +29,7 @@ enum Check {
     Valid(Arc<State>),
     Invalid,
     Lacking(Gap),
-    /// There is none, or it is too early to say.
+    /// There is none, it is too early to say, or the node leaves it to those who vote.
     Pending,
 }
 
@@ -216,23 +216,42 @@ impl Node {
         if let Some(state) = self.chain.state(&digest) {
             return Check::Valid(state.clone());
         }
-        let step_us = header.time_us.saturating_sub(parent.header.time_us);
-        // Time that a needed voter waits out goes into the next step, and so is waited out again.
-        let credited = |drift: Drift| drift.across(parent.header.view, view, now);
-        let before = credited(parent.drift);
-        match before.judge(step_us, self.replica.allowance(), now) {
-            Step::Fair => {}
-            Step::Early => {
-                self.chain.note_early(&digest, now);
-                return Check::Pending;
-            }
-            Step::Unfair => return Check::Invalid,
+        let noted = self.chain.noted_drift(&digest);
+        let drift = match noted.map_or_else(|| self.check_time(header, parent, now), Ok) {
+            Ok(drift) => drift,
+            Err(check) => return check,
+        };
+        if self.replica.leaves_batch_to_voters() {
+            self.chain.note_drift(digest, drift);
+            return Check::Pending;
         }
-        let drift = credited(before.after(step_us, self.time_up_since(&before, now), now));
         let state = Body::decode(body)
             .filter(|body| body.is_rightly_signed(&self.seat.committee, view, leader))
             .map(|body| parent.child(view, header.time_us, header.body, body, drift))
             .filter(|state| state.digest == digest && self.times_changes_well(parent, state, now));
         state.map_or(Check::Invalid, |state| Check::Valid(self.chain.insert(state)))
+    }
+
+    /// The drift at `header`, if its step of log time is fair by now.
+    fn check_time(
+        &mut self,
+        header: &Header,
+        parent: &State,
+        now: Instant,
+    ) -> Result<Drift, Check> {
+        let step_us = header.time_us.saturating_sub(parent.header.time_us);
+        // Time that a needed voter waits out goes into the next step, and so is waited out again.
+        let credited = |drift: Drift| drift.across(parent.header.view, header.view, now);
+        let before = credited(parent.drift);
+        match before.judge(step_us, self.replica.allowance(), now) {
+            Step::Fair => {
+                Ok(credited(before.after(step_us, self.time_up_since(&before, now), now)))
+            }
+            Step::Early => {
+                self.chain.note_early(&header.digest(), now);
+                Err(Check::Pending)
+            }
+            Step::Unfair => Err(Check::Invalid),
+        }
     }
 }

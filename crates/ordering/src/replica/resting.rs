@@ -25,6 +25,8 @@ const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
 const NEAR_ROUND_TRIP: Duration = ms(60);
 /// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
 const NEAR_FOR_VIEWS: u64 = 512;
+/// About 170 entries, whose signatures take longer to check than a certificate does.
+const LONG_BODY_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Rest {
@@ -53,6 +55,14 @@ impl Replica {
             && !self.is_holding()
             && !self.timeouts.delays.are_slow()
             && self.notarization().is_some_and(|newest| !self.shows_need_of_spares(newest, view))
+    }
+
+    /// Whether this node rests in a view whose batch is long. It then leaves the batch alone until
+    /// a notarization shows that a quorum has checked it, or until it is called to vote.
+    pub fn leaves_batch_to_voters(&self) -> bool {
+        let view = self.progress().view;
+        let body = self.leaders_proposal(view).map(|held| &held.proposal.batch.body);
+        body.is_some_and(|body| body.len() >= LONG_BODY_BYTES) && self.rests_in(view)
     }
 
     pub(super) fn note_distances(&mut self) {
@@ -95,7 +105,8 @@ impl Replica {
     }
 
     /// A finalization shows all that its view's notarization does. So a node that needs no lock waits
-    /// for that, and learns what is final at no further cost. Returns a certificate that cannot wait.
+    /// for that, and learns what is final at no further cost, unless its lane waits for the batch.
+    /// Returns a certificate that cannot wait.
     pub(super) fn put_off_notarization(
         &mut self,
         from: ValidatorId,
@@ -108,7 +119,8 @@ impl Replica {
             .is_some_and(|it| (it.leader(), it.ballot()) == (from, &certified.ballot))
             && self.rest.unchecked.as_ref().is_none_or(|(_, it, _)| it.ballot.view < view)
             && self.leader(view + 1) != Some(self.me)
-            && self.rests_in(view);
+            && self.rests_in(view)
+            && !self.leaves_batch_to_voters();
         if !may_wait {
             return Some(certified);
         }
