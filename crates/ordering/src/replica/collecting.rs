@@ -4,6 +4,7 @@
 use super::{Replica, Topic, tally::Tally};
 use crate::{
     Ballot, Message, TERM_VIEWS, Vote,
+    spares::worth_prodding,
     timers::{PROD_EVERY, PRODDING_LASTS},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -78,7 +79,8 @@ impl Replica {
                     && (is_lossy || silent.len() <= FEW_SILENT);
                 let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
                 let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
-                prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));
+                let to = worth_prodding(seats, (view, kind), silent);
+                prods.extend(std::iter::repeat_n((to, Message::Prod { kind, view }), copies));
             }
         }
         prods.into_iter().for_each(|(silent, prod)| self.send(silent, prod));
