@@ -2,6 +2,7 @@
 
 mod ending;
 mod following;
+mod heap;
 mod logs;
 
 pub use ending::exit_soon;
@@ -35,6 +36,7 @@ impl Process {
     /// From now on, signals and panics end it as they do a running validator's.
     pub fn begin() -> io::Result<Self> {
         ending::exit_on_panic();
+        heap::keep_freed_blocks();
         Ok(Self { stop: ending::watch_signals()?, taken_over_at: None, on_start: None })
     }
 
