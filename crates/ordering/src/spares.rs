@@ -4,7 +4,7 @@
 //! in vain. A quarter of the validators in turn are *spares*, which leaves a twelfth that may be
 //! slow or down before anyone has to call them.
 
-use lattice_protocol::{Seats, ValidatorId, VoteKind};
+use lattice_protocol::{Seats, ValidatorId};
 
 /// Each validator is a spare in one of so many views.
 pub const SPARE_EVERY: u64 = 4;
@@ -22,33 +22,9 @@ pub fn spares_in(seats: &Seats, view: u64) -> impl Iterator<Item = ValidatorId> 
     seats.ids().filter(move |&validator| is_spare(seats, validator, view))
 }
 
-/// Which of the `silent` a collector prods. A prod ends the spares' rest for many views, so it waits
-/// until they could complete the quorum. Till then the voters may just be busy with a long batch.
-pub(crate) fn worth_prodding(
-    seats: &Seats,
-    (view, kind): (u64, VoteKind),
-    silent: Vec<ValidatorId>,
-) -> Vec<ValidatorId> {
-    let voters = Vec::from_iter(silent.iter().copied().filter(|&it| !is_spare(seats, it, view)));
-    if kind != VoteKind::Nullify && voters.len() > seats.faulty() { voters } else { silent }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn spares_are_prodded_once_they_could_complete_the_quorum_and_always_to_end_a_term() {
-        // Seats 0 to 14 are the spares, and a quorum is 40.
-        let prodded = |kind, votes: u16| {
-            worth_prodding(&Seats::full(60), (4, kind), Vec::from_iter(0..60 - votes))
-        };
-        for kind in [VoteKind::Notarize, VoteKind::Finalize] {
-            assert_eq!(prodded(kind, 24), Vec::from_iter(15..36));
-            assert_eq!(prodded(kind, 25), Vec::from_iter(0..35));
-        }
-        assert_eq!(prodded(VoteKind::Nullify, 1), Vec::from_iter(0..59));
-    }
 
     #[test]
     fn all_take_turns_and_the_others_are_always_more_than_a_quorum() {

@@ -3,8 +3,7 @@
 
 use super::{Replica, Topic, tally::Tally};
 use crate::{
-    Ballot, Message, TERM_VIEWS, Vote,
-    spares::worth_prodding,
+    Ballot, Message, TERM_VIEWS, Vote, is_spare,
     timers::{PROD_EVERY, PRODDING_LASTS},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -39,6 +38,19 @@ struct Prodding {
     until: Instant,
     has_begun: bool,
     ticks_of_flow: u8,
+    /// For so many ticks the spares' votes would have completed the quorum.
+    ticks_within_reach: u8,
+}
+
+impl Prodding {
+    fn new(next: Instant, until: Instant) -> Self {
+        Self { next, until, has_begun: false, ticks_of_flow: 0, ticks_within_reach: 0 }
+    }
+
+    /// That ends their rest for many views, and the voters may just be busy with a long batch.
+    fn calls_spares(&self, is_flowing: bool) -> bool {
+        self.ticks_within_reach > if is_flowing { MOST_TICKS_OF_FLOW } else { 0 }
+    }
 }
 
 impl Replica {
@@ -54,9 +66,7 @@ impl Replica {
         let next = if is_urgent { now } else { now + self.repair_pause() };
         let until = now + PRODDING_LASTS + self.timeouts.lag() * 4;
         let prodding = &mut self.collections.entry(topic).or_default().prodding;
-        prodding
-            .get_or_insert(Prodding { next, until, has_begun: false, ticks_of_flow: 0 })
-            .until = until;
+        prodding.get_or_insert(Prodding::new(next, until)).until = until;
     }
 
     pub(super) fn prod_the_silent(&mut self, now: Instant) {
@@ -67,20 +77,27 @@ impl Replica {
             let Collection { tally, new_votes, prodding } = collection;
             *new_votes = 0;
             prodding.take_if(|prodding| now >= prodding.until);
+            let is_resting = |peer| kind != VoteKind::Nullify && is_spare(seats, peer, view);
+            if let Some(Prodding { ticks_within_reach: ticks, .. }) = prodding {
+                let lacking = seats.ids().filter(|&peer| !tally.has(peer) && !is_resting(peer));
+                *ticks = ticks.saturating_add((lacking.count() <= seats.faulty()).into());
+            }
             if let Some(prodding) = prodding.as_mut().filter(|prodding| now >= prodding.next) {
                 if is_flowing && !is_lossy && prodding.ticks_of_flow < MOST_TICKS_OF_FLOW {
                     prodding.ticks_of_flow += 1;
                     continue;
                 }
                 prodding.next = next;
-                let silent: Vec<_> = seats.ids().filter(|&peer| !tally.has(peer)).collect();
+                let mut silent: Vec<_> = seats.ids().filter(|&peer| !tally.has(peer)).collect();
                 // While most are silent they are more likely busy, and copies would be dear.
                 let is_few = silent.len() * 3 <= seats.count() * 2
                     && (is_lossy || silent.len() <= FEW_SILENT);
                 let is_repeat = std::mem::replace(&mut prodding.has_begun, true);
                 let copies = if is_repeat && is_few { MOST_COPIES } else { 1 };
-                let to = worth_prodding(seats, (view, kind), silent);
-                prods.extend(std::iter::repeat_n((to, Message::Prod { kind, view }), copies));
+                if !is_lossy && !prodding.calls_spares(is_flowing) {
+                    silent.retain(|&peer| !is_resting(peer));
+                }
+                prods.extend(std::iter::repeat_n((silent, Message::Prod { kind, view }), copies));
             }
         }
         prods.into_iter().for_each(|(silent, prod)| self.send(silent, prod));

@@ -1,7 +1,7 @@
 //! When this node, as a [spare](crate::spares), casts no vote.
 //!
 //! Safety never needs a vote, and whatever vote it does cast is checked and stored as any other.
-//! For progress it is enough that any prod ends the rest. The other conditions save that prod.
+//! For progress it is enough that a prod ends the rest. The other conditions save that prod.
 
 #[cfg(test)]
 mod tests;
@@ -46,7 +46,9 @@ impl Replica {
     /// `view` is the current one, or the one just notarized.
     pub(super) fn rests_in(&self, view: u64) -> bool {
         let Progress { notarized, finalized, .. } = self.progress();
-        let goes_well = notarized + 1 >= view && finalized + SPARE_EVERY >= view;
+        // Long batches use up a term early, and the views that it leaves out have not failed.
+        let goes_well =
+            !self.may_have_missed_a_lock() && finalized + SPARE_EVERY >= view.min(notarized + 1);
         self.is_spare_in(view)
             && view > self.rest.called_until.max(self.record.voted)
             && view <= self.rest.near_until
@@ -83,18 +85,20 @@ impl Replica {
             && signed.count() > seats.count() / FEW_SPARES
     }
 
-    /// A collector lacks such a vote. The prod's own view is only its sender's word.
+    /// A collector lacks such a vote. That calls only the view's spares: its voters are prodded
+    /// whenever they are slow. The prod's own view is only its sender's word.
     pub(super) fn end_rest(&mut self, kind: VoteKind, view: u64, now: Instant) {
-        let view = view.min(self.progress().view + 1);
+        let (is_spare, view) = (self.is_spare_in(view), view.min(self.progress().view + 1));
         let until = match kind {
-            VoteKind::Finalize => view,
-            VoteKind::Notarize | VoteKind::Nullify => view.next_multiple_of(SHIFT_VIEWS),
+            VoteKind::Notarize if is_spare => view.next_multiple_of(SHIFT_VIEWS),
+            VoteKind::Finalize if is_spare => view,
+            _ => 0,
         };
         if until > self.rest.called_until {
             self.rest.called_until = until;
-            self.actions.extend(self.is_spare_in(view).then_some(Action::Called));
-            self.check_notarization(now);
+            self.actions.push(Action::Called);
         }
+        self.check_notarization(now);
     }
 
     /// The last view that a finalize vote in `view` claims on disk, so that the next notarize vote

@@ -106,7 +106,7 @@ fn a_spare_checks_only_the_finalization_even_while_it_may_defer_others() {
 
 #[test]
 fn a_prodded_spare_votes_until_the_shift_ends_whatever_view_the_prod_names() {
-    for named in [4, u64::MAX] {
+    for named in [4, u64::MAX - 3] {
         let mut log = Log::at(4);
         log.prod(VoteKind::Notarize, named);
         let rests = Vec::from_iter((4..=20).filter(|_| log.pass_view() < 2));
@@ -170,4 +170,57 @@ fn a_record_claims_the_view_after_a_rest_unless_that_begins_a_term() {
     assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [3, 4]);
     replica.me = 59;
     assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [4, 4]);
+}
+
+#[test]
+fn a_prod_for_a_slow_voter_or_for_the_end_of_a_term_does_not_end_the_rest() {
+    for (kind, view) in [(VoteKind::Notarize, 3), (VoteKind::Nullify, 4)] {
+        let mut log = Log::at(3);
+        log.prod(kind, view);
+        assert_eq!([(); 2].map(|()| log.pass_view()), [2, 0], "{kind:?}");
+    }
+}
+
+#[test]
+fn a_spare_rests_after_a_term_that_was_used_up_but_not_after_one_that_failed() {
+    for is_spent in [true, false] {
+        let mut log = Log::at(3);
+        if is_spent {
+            log.network.replica.note_term_spent();
+        }
+        log.certify_by(Ballot::nullify(3), 20..60);
+        log.network.replica.me = 15;
+        assert_eq!(log.network.replica.rests_in(5), is_spent);
+    }
+}
+
+#[test]
+fn a_spare_that_has_left_a_long_batch_alone_checks_its_notarization_at_once() {
+    let mut log = Log::at(4);
+    let ballot = log.propose();
+    assert!(!log.network.replica.leaves_batch_to_voters());
+    let held = log.network.replica.proposals.get_mut(&4).unwrap();
+    held.proposal.batch.body = vec![0; LONG_BODY_BYTES].into();
+    assert!(log.network.replica.leaves_batch_to_voters());
+    log.certify_without_spares(ballot);
+    assert_eq!(log.network.replica.progress().notarized, 4);
+}
+
+#[test]
+fn spares_are_called_once_they_could_complete_the_quorum_and_votes_have_stopped_or_trickled() {
+    // Among 400, seats 0 to 99 are spares, and 167 other votes put the quorum within their reach.
+    let first_call = |votes: ValidatorId| {
+        let mut network = Network::joined_among(400, <_>::default());
+        let ballot = Ballot { kind: VoteKind::Notarize, ..Ballot::nullify(4) };
+        let vote = Message::Vote(vote(&network.committee, 100, ballot));
+        network.replica.collect((4, ballot.kind), network.now);
+        let mut voters = 100..100 + votes;
+        (1..=32).find(|_| {
+            voters.by_ref().take(8).for_each(|voter| _ = network.receive(voter, vote.clone()));
+            let is_call =
+                |sent: &_| matches!(sent, (1, Message::Prod { kind: VoteKind::Notarize, .. }));
+            network.step().iter().any(is_call)
+        })
+    };
+    assert_eq!([166, 167, 266].map(first_call), [None, Some(21), Some(29)]);
 }
