@@ -31,6 +31,7 @@ fn resolved(address: &str) -> SocketAddr {
 
 struct Wired {
     own: SocketAddr,
+    delay: Duration,
     wires: Wires,
     letters_to: Arc<Mutex<[usize; 4]>>,
     incoming: mpsc::UnboundedReceiver<Packet>,
@@ -60,9 +61,17 @@ impl Socket for Wired {
     }
 
     fn reply(&mut self, to: SocketAddr, datagrams: &[u8]) {
-        if let Some(wire) = self.wires.lock().unwrap().get(&to) {
-            datagrams.chunks(DATAGRAM_BYTES).for_each(|one| _ = wire.send((one.into(), self.own)));
+        let Some(wire) = self.wires.lock().unwrap().get(&to).cloned() else { return };
+        let (datagrams, own, delay) = (datagrams.to_vec(), self.own, self.delay);
+        let deliver =
+            move || datagrams.chunks(DATAGRAM_BYTES).for_each(|it| _ = wire.send((it.into(), own)));
+        if delay.is_zero() {
+            return deliver();
         }
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            deliver();
+        });
     }
 
     fn poll_receive(
@@ -107,6 +116,8 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     /// The courier's datagrams, by the seat that they were for.
     pub letters_to: Arc<Mutex<[usize; 4]>>,
+    /// Of each datagram from a node that starts from now on.
+    pub delay: Duration,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -131,8 +142,8 @@ impl Cluster {
     pub fn stopped(rules: Rules) -> Self {
         let machines = (0..rules.validators).map(|_| Machine::default()).collect();
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (wires, letters_to) = <_>::default();
-        Self { committee: committee.into(), machines, letters_to, wires, starts: 0, slot: 0 }
+        let (wires, letters_to, delay) = <_>::default();
+        Self { committee: committee.into(), machines, letters_to, delay, wires, starts: 0, slot: 0 }
     }
 
     fn plug_in(&self, node: usize) -> Wired {
@@ -142,6 +153,7 @@ impl Cluster {
         self.wires.lock().unwrap().insert(own, wire);
         Wired {
             own,
+            delay: self.delay,
             wires: self.wires.clone(),
             letters_to: self.letters_to.clone(),
             incoming,

@@ -8,3 +8,4 @@ mod eras;
 mod leavers;
 mod piles;
 mod snapshots;
+mod spares;
