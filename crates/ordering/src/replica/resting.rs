@@ -7,7 +7,9 @@
 mod tests;
 
 use super::{Action, Replica};
-use crate::{CertifiedBallot, Progress, is_spare, spares::SPARE_EVERY, spares_in, term_of};
+use crate::{
+    CertifiedBallot, Progress, is_spare, next_term_start, spares::SPARE_EVERY, spares_in, term_of,
+};
 use lattice_link::timers::{ms, ticks};
 use lattice_protocol::{ValidatorId, VoteKind};
 use std::time::Duration;
@@ -46,9 +48,10 @@ impl Replica {
     /// `view` is the current one, or the one just notarized.
     pub(super) fn rests_in(&self, view: u64) -> bool {
         let Progress { notarized, finalized, .. } = self.progress();
-        // Long batches use up a term early, and the views that it leaves out have not failed.
-        let goes_well =
-            !self.may_have_missed_a_lock() && finalized + SPARE_EVERY >= view.min(notarized + 1);
+        // Long batches cut terms short, and their finalizations come late.
+        let unfinalized = SPARE_EVERY * (1 + u64::from(self.is_batch_long(view)));
+        let goes_well = view <= next_term_start(notarized)
+            && finalized + unfinalized >= view.min(notarized + 1);
         self.is_spare_in(view)
             && view > self.rest.called_until.max(self.record.voted)
             && view <= self.rest.near_until
@@ -63,8 +66,11 @@ impl Replica {
     /// a notarization shows that a quorum has checked it, or until it is called to vote.
     pub fn leaves_batch_to_voters(&self) -> bool {
         let view = self.progress().view;
-        let body = self.leaders_proposal(view).map(|held| &held.proposal.batch.body);
-        body.is_some_and(|body| body.len() >= LONG_BODY_BYTES) && self.rests_in(view)
+        self.is_batch_long(view) && self.rests_in(view)
+    }
+
+    fn is_batch_long(&self, view: u64) -> bool {
+        self.proposals.get(&view).is_some_and(|it| it.proposal.batch.body.len() >= LONG_BODY_BYTES)
     }
 
     pub(super) fn note_distances(&mut self) {

@@ -61,6 +61,11 @@ impl Log {
         CertifiedBallot { ballot, certificate }
     }
 
+    fn lengthen_batch(&mut self, view: u64) {
+        let held = self.network.replica.proposals.get_mut(&view).unwrap();
+        held.proposal.batch.body = vec![0; LONG_BODY_BYTES].into();
+    }
+
     fn certify_by(&mut self, ballot: Ballot, signers: Range<ValidatorId>) -> Vec<Action> {
         self.show(self.quorum(ballot, signers))
     }
@@ -182,16 +187,14 @@ fn a_prod_for_a_slow_voter_or_for_the_end_of_a_term_does_not_end_the_rest() {
 }
 
 #[test]
-fn a_spare_rests_after_a_term_that_was_used_up_but_not_after_one_that_failed() {
-    for is_spent in [true, false] {
-        let mut log = Log::at(3);
-        if is_spent {
-            log.network.replica.note_term_spent();
-        }
-        log.certify_by(Ballot::nullify(3), 20..60);
-        log.network.replica.me = 15;
-        assert_eq!(log.network.replica.rests_in(5), is_spent);
-    }
+fn a_spare_rests_after_a_term_that_was_cut_short_but_not_after_one_without_a_batch() {
+    let mut log = Log::at(3);
+    log.network.replica.me = 15;
+    let rests = [(3, 5), (5, 9)].map(|(ended, next)| {
+        log.certify_by(Ballot::nullify(ended), 20..60);
+        log.network.replica.rests_in(next)
+    });
+    assert_eq!(rests, [true, false]);
 }
 
 #[test]
@@ -199,11 +202,24 @@ fn a_spare_that_has_left_a_long_batch_alone_checks_its_notarization_at_once() {
     let mut log = Log::at(4);
     let ballot = log.propose();
     assert!(!log.network.replica.leaves_batch_to_voters());
-    let held = log.network.replica.proposals.get_mut(&4).unwrap();
-    held.proposal.batch.body = vec![0; LONG_BODY_BYTES].into();
+    log.lengthen_batch(4);
     assert!(log.network.replica.leaves_batch_to_voters());
     log.certify_without_spares(ballot);
     assert_eq!(log.network.replica.progress().notarized, 4);
+}
+
+#[test]
+fn long_batches_that_are_never_finalized_end_the_rest_a_turn_later() {
+    let mut log = Log::at(4);
+    let rests = (4..=12).filter(|&view| {
+        let ballot = log.propose();
+        log.lengthen_batch(view);
+        let rests = log.network.votes().is_empty();
+        log.certify_without_spares(ballot);
+        log.network.votes();
+        rests
+    });
+    assert_eq!(Vec::from_iter(rests), [4, 8]);
 }
 
 #[test]
