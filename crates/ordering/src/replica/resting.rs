@@ -11,7 +11,7 @@ use crate::{
     CertifiedBallot, Progress, is_spare, next_term_start, spares::SPARE_EVERY, spares_in, term_of,
 };
 use lattice_link::timers::{ms, ticks};
-use lattice_protocol::{ValidatorId, VoteKind};
+use lattice_protocol::{Signers, ValidatorId, VoteKind};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -71,6 +71,15 @@ impl Replica {
 
     fn is_batch_long(&self, view: u64) -> bool {
         self.proposals.get(&view).is_some_and(|it| it.proposal.batch.body.len() >= LONG_BODY_BYTES)
+    }
+
+    /// Spares get no early prod, and so ask for no lost proposal. If the quorum cannot do without
+    /// those who are `wanting` it, they will have lost it too, and may soon be needed.
+    pub(super) fn with_spares_if_many(&self, wanting: Signers, view: u64) -> Signers {
+        let seats = self.committee.seats();
+        let spares = spares_in(seats, view).filter(|&spare| spare != self.me);
+        let all = Signers::from_iter(wanting.iter().chain(spares));
+        if all.count() > seats.faulty() { all } else { wanting }
     }
 
     pub(super) fn note_distances(&mut self) {
