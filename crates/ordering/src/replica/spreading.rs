@@ -110,6 +110,7 @@ impl Replica {
         let Some(spread) = self.spread.as_mut().filter(is_due) else { return };
         spread.sent = now;
         let (wanting, shape) = (std::mem::take(&mut spread.wanted_by), spread.shape);
+        let wanting = self.with_spares_if_many(wanting, view);
         if !shape.is_whole() {
             self.spread_pieces(view, shape.needed, shape.width, wanting);
         } else if proposal.batch.body.len() > SMALL_BODY_BYTES {
