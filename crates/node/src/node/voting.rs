@@ -219,7 +219,11 @@ impl Node {
         let noted = self.chain.noted_drift(&digest);
         let drift = match noted.map_or_else(|| self.check_time(header, parent, now), Ok) {
             Ok(drift) => drift,
-            Err(check) => return check,
+            Err(Step::Early) => {
+                self.chain.note_early(&digest, now);
+                return Check::Pending;
+            }
+            Err(_) => return Check::Invalid,
         };
         if self.replica.leaves_batch_to_voters() {
             self.chain.note_drift(digest, drift);
@@ -233,12 +237,7 @@ impl Node {
     }
 
     /// The drift at `header`, if its step of log time is fair by now.
-    fn check_time(
-        &mut self,
-        header: &Header,
-        parent: &State,
-        now: Instant,
-    ) -> Result<Drift, Check> {
+    fn check_time(&self, header: &Header, parent: &State, now: Instant) -> Result<Drift, Step> {
         let step_us = header.time_us.saturating_sub(parent.header.time_us);
         // Time that a needed voter waits out goes into the next step, and so is waited out again.
         let credited = |drift: Drift| drift.across(parent.header.view, header.view, now);
@@ -247,11 +246,7 @@ impl Node {
             Step::Fair => {
                 Ok(credited(before.after(step_us, self.time_up_since(&before, now), now)))
             }
-            Step::Early => {
-                self.chain.note_early(&header.digest(), now);
-                Err(Check::Pending)
-            }
-            Step::Unfair => Err(Check::Invalid),
+            other => Err(other),
         }
     }
 }
