@@ -410,10 +410,9 @@ impl Client {
         finality: fn(&T) -> &Finality,
     ) -> Result<T, ClientError> {
         once_sure(|| async {
-            let none_yet = || lagging("the node has no such proof yet; one comes every 64 heights");
-            let proof = self.bare(path).await?.ok_or_else(none_yet)?;
-            let recent = (finality(&proof).header.height >= height).then_some(proof);
-            recent.ok_or_else(|| lagging("the proof came from a node that lags"))
+            let recent =
+                self.bare(path).await?.filter(|proof| finality(proof).header.height >= height);
+            recent.ok_or_else(|| lagging("the node lags, or has yet to make such a proof"))
         })
         .await
     }
