@@ -26,8 +26,4 @@ I then ran the same faults closer together on 18 busy cores, with a line for eac
 
 That filled the host, terms failed, and new canvasses followed. They were still going on 115 s after the restart, when I ended the run. That the first run was late for the same reason is an inference.
 
-Nearly every question was answered, so a few would have been enough. These remedies are not built:
-
-- Ask about 32 of the missing first, and all only if none of those has an answer that was left out.
-- Stop asking once such an answer is found, and do not ask again those who have answered.
-- Check the paths of these messages from [the budget for chatter](what-a-busy-leader-sends.md).
+Nearly every question was answered, so a few would have been enough. [A voter now asks only some](sampled-canvass.md), and that entry has the later runs.

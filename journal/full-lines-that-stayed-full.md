@@ -34,3 +34,23 @@ When an old proposal was whole at last, the overlay dropped it, since its view w
 I expected the first change to be enough. It ends the loop, but a node with so little room still needs a snapshot after each overflow.
 
 A wider rule, that a node which has lately lacked batches does not lead, would be unsafe. Liars can withhold proposals from honest nodes, and would then win more than their share of the terms. They cannot make a node lack history.
+
+## Thin uplinks that also lose 15%
+
+The last row of the first table is 15.8 verdicts a second, where the tester's script asks for 18. Three more runs gave 17.0, 17.7 and 18.1. That rate is noisy, so I compared the entries logged in a second, in one run each.
+
+| Change, each alone | Entries a second | Verdicts a second |
+|---|---|---|
+| Repairs are sent once, not twice | 160 | 17.0 |
+| Repairs end with their view | 159 | 16.7 |
+| Batches a third larger | 159 | 17.9 |
+| The signers of the last finalization carry pieces too | 181 | 17.7 |
+| Everyone carries pieces | 182 | 20.7 |
+| That, with a quarter of spare pieces for a half | 174 | 18.0 |
+
+I had blamed the repairs, but the lines were only about 70% busy. A leader gave pieces only to the signers of the last certificate, since those are known to be up. That is 8 of 12 peers, so each had three pieces to pass on where two would do.
+
+Using everyone would put the dead back into the routes. So the carriers are now the signers, and after them whoever has sent the leader a vote or a piece since the last notarized view began.
+Liars gain nothing by that: they could already be half of the signers. Three runs then gave **19.1, 20.1 and 21.2** verdicts a second.
+
+The nodes also sent about 120 trains in each run to sound their lines, which by my estimate is a fifth of all bytes. Fewer soundings were not tried.

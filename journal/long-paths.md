@@ -1,7 +1,5 @@
 # Quicker heights and a true clock on long paths
 
-This is built and not in the code: [the patch](long-paths.patch) applies to `91c5bcec`. It moves every slow fault seed, and had passed only 50 of them when the release was closed.
-
 ## The problem
 
 With round trips of 2 s and more, fault tests come within seconds of the minute, and any change can tip one over. I listed each view's proposal, votes and certificates in virtual time, and found three costs.
@@ -25,6 +23,11 @@ The first column is `with_long_delays` among 31 validators: the mean and the wor
 
 On an earlier commit, second copies alone took that test's mean from 57.6 to 53.5 s.
 
-## What is open
+## How it was checked
 
-Log time still runs slow on such paths. With the patch, windows there would be 9% shorter in real time, which has not been tested against the rejection of good blocks.
+The changes move every slow fault seed, so they first waited as a patch. A true clock also makes windows on such paths 9% shorter in real time, which might have got good blocks rejected.
+
+With all three, the 148 fault tests passed, among them the 80 seeds in which censors object to good blocks on round trips of 2 s. So did the first 120 seeds of the style `SlowLog`, two of them late outside the envelope.
+Seed 295 still has under a second to spare. `log_time_keeps_pace_with_leaders_that_are_a_second_apart` holds log time between 97 and 100% of the clock.
+
+A debt fades by a twentieth at each height, and only its holder can make it up. So among many validators, where each seldom leads, part of it may still be lost. That was not measured.
