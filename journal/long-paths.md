@@ -28,6 +28,6 @@ On an earlier commit, second copies alone took that test's mean from 57.6 to 53.
 The changes move every slow fault seed, so they first waited as a patch. A true clock also makes windows on such paths 9% shorter in real time, which might have got good blocks rejected.
 
 With all three, the 148 fault tests passed, among them the 80 seeds in which censors object to good blocks on round trips of 2 s. So did the first 120 seeds of the style `SlowLog`, two of them late outside the envelope.
-Seed 295 still has under a second to spare. `log_time_keeps_pace_with_leaders_that_are_a_second_apart` holds log time between 97 and 100% of the clock.
+Seed 295 still has under a second to spare. `log_time_keeps_pace_with_leaders_that_are_a_second_apart` holds log time between 97 and 100% of the clock, and gave 89% without the change. Another 60 such seeds passed on a later commit.
 
 A debt fades by a twentieth at each height, and only its holder can make it up. So among many validators, where each seldom leads, part of it may still be lost. That was not measured.

@@ -19,6 +19,7 @@ Only the last was built.
 | **Ask 48, and show a left-out answer to 32 others, who do the same** | 43,000, as many answers at most, and 29,000 for a refusal | Chosen |
 
 A third of all validators ask any one of the missing 16 times on average, so all miss it in about one canvass in nine million. That is without loss; with 30% each way it is one in 2,500, where the old canvass had no such chance to speak of.
+Those are the worst cases, in which all are missing and one answer decides. Where one report would make up the quorum, only a third are missing, and each is asked 48 times.
 Two hops then reach most voters. A node keeps what it was shown even before it has the proposal, so showing the batch to a few at a time only gives the answer longer to spread.
 
 The price is a round trip more at a height that gives a block up, if over 16 are missing. With fewer, each voter asks them all and waits as long as before. The canvass's messages no longer draw echoes, beyond [the budget for chatter](what-a-busy-leader-sends.md).
@@ -42,3 +43,14 @@ These are 900 processes on 12 cores of a quiet AMD EPYC, which is less than they
 | With the sample | 1.8, 1.7, 1.9 | 65, 87, 79 | 27, 112, 2 |
 
 The burst is gone, but so few cores miss the minute either way: joining alone took about 30 s, and 11 million datagrams.
+
+## `chaos` on 900 processes
+
+The scenario ran unchanged for 320 s with `--cpu-share 0.01`, on 26 cores that were shared with builds. The nodes also counted their messages.
+
+| Seed | Longest wait with a quorum | Bad blocks punished | Promises |
+|---|---|---|---|
+| 7302, which had taken 76.8 s | 49.4 s | 36 of 37 | Held |
+| 8411, on a later commit | 48.5 s | 37 of 37 | Held |
+
+No canvass ran in either. So they show that the minute is kept, and not that the sample is why.

@@ -61,5 +61,5 @@ What is left is the voters' own work on a full host. An entry waits half a heigh
 | Send finalizations only to nodes with clients | By argument: the others would look stranded after 3 s, and a first read would be 2 s old |
 | Ask fewer peers at once after a start of all | That start takes 7.7 million questions and answers, where 3.2 would do. But the first finalization came 39.6 s after the restart, and the floor is 39: the hold hides the joining |
 | Count only gaps within one message as loss | Sixteen nodes with 5% loss took too long to believe it |
-| Second copies and direct proposals on slow networks | [Kept as a patch](long-paths.md) |
+| Second copies and direct proposals on slow networks | [Added later](long-paths.md) |
 | Send short proposals as one piece, and delete the whole path | It would save about 70 lines, but the liars of three test rigs forge whole proposals in 25 places |

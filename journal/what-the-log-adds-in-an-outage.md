@@ -20,12 +20,13 @@
 | [Short terms](short-terms.md) kept switching off, so that about half had two heights | The skip list took 28 s for 17 | The planner's. The likely cause is that a longer height's batch counted as a full log |
 | The leader builds its batch only after the notarization | About 200 ms a height | Not built: checking signatures as entries come might save 50 of those |
 | The returning fetched each batch since the last snapshot | A median of 10 s until they had caught up, and 200 MB/s in all | None |
-| Leaders took old gaps for loss | See below | Mended |
+| Leaders took old gaps for loss | See below | The link ignores them |
 
 ## Old gaps
 
 After a heal or a restart, the first datagram from each peer follows a gap. A leader hears from everyone, so it saw heavy loss and cut its proposals into the smallest pieces.
-On 900 processes such seconds had 18,000 to 27,000 pieces where the others had 7,000. The link now samples only peers that it has heard in the last 2 s. The test is `what_was_lost_in_an_outage_does_not_make_the_network_look_lossy_later`. Its gain in waits was not measured by itself.
+On 900 processes such seconds had 18,000 to 27,000 pieces where the others had 7,000. The link now samples only peers that it has heard in the last 2 s. The test is `what_was_lost_in_an_outage_does_not_make_the_network_look_lossy_later`. Its gain in waits was not measured.
+The next run of `chaos` still had 30,000 pieces a second for 3 s after its heal, so that is not the only cause of such bursts.
 
 ## Weighed, and not built
 
