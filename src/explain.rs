@@ -7,11 +7,13 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use lattice_api::wire::{BenchCause, Holder, ProvedVerdict, VerdictSummary, bench_cause, word};
-use lattice_protocol::{Evidence, Succession, ValidatorId, Verdict};
+use lattice_protocol::{Evidence, Finding, Succession, ValidatorId, Verdict};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use lattice_testnet::tell;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, process::ExitCode};
+
+const MOST_REPORTS_LISTED: usize = 12;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -53,6 +55,9 @@ struct Explanation {
     bounds: Option<Bounds>,
     quorum: usize,
     verdict: VerdictSummary,
+    /// What each counted report stands for, the lowest first.
+    #[serde(skip)]
+    spans: Vec<(Span, Finding)>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -138,7 +143,11 @@ impl Explanation {
         };
         let slashed = verdict.slashed.contains(&validator);
         let mut penalties = verdict.penalties.iter().flatten();
+        let span_of = |report: &Evidence| (Claim::from(report).span(rules), report.finding);
+        let mut spans = Vec::from_iter(verdict.reports.iter().filter(|_| is_known).map(span_of));
+        spans.sort_by_key(|(span, _)| span.lower_us);
         Self {
+            spans,
             validator,
             holder: holder.map(Into::into),
             slashed,
@@ -185,8 +194,34 @@ fn write_report(f: &mut fmt::Formatter<'_>, report: &Evidence, span: Span) -> fm
         writeln!(f, "  guard        it could count only inside the block's band (N5)")?;
     }
     writeln!(f, "  signature    {}", report.signature)?;
+    writeln!(f, "  counts as    {}", describe_span(span))
+}
+
+fn describe_span(span: Span) -> String {
     let open_end = if span.upper_us.is_some() { "" } else { " or more" };
-    writeln!(f, "  counts as    {}{open_end}", seconds(span.lower_us))
+    format!("{}{open_end}", seconds(span.lower_us))
+}
+
+/// Where the bounds come from.
+fn write_spans(f: &mut fmt::Formatter<'_>, spans: &[(Span, Finding)]) -> fmt::Result {
+    for (finding, said) in
+        [(Finding::Invalid, "found the block invalid"), (Finding::Timeout, "timed out")]
+    {
+        let alike = Vec::from_iter(spans.iter().filter(|(_, it)| *it == finding));
+        if let Some((span, _)) = alike.first() {
+            writeln!(
+                f,
+                "  objections   {} {said}, which counts as {}",
+                alike.len(),
+                describe_span(*span)
+            )?;
+        }
+    }
+    if spans.len() <= MOST_REPORTS_LISTED {
+        let all = Vec::from_iter(spans.iter().map(|&(span, _)| describe_span(span)));
+        writeln!(f, "  all reports  {}", all.join(", "))?;
+    }
+    Ok(())
 }
 
 fn write_bounds(f: &mut fmt::Formatter<'_>, bounds: Bounds, quorum: usize) -> fmt::Result {
@@ -222,6 +257,7 @@ impl fmt::Display for Explanation {
             write_report(f, &report, span)?;
         }
         if let Some(bounds) = self.bounds {
+            write_spans(f, &self.spans)?;
             write_bounds(f, bounds, self.quorum)?;
         }
         write!(

@@ -195,7 +195,10 @@ impl fmt::Display for Written<'_> {
         writeln!(f, "network     {}", self.network)?;
         writeln!(f, "validators  {validators} (quorum {})", self.quorum)?;
         writeln!(f, "shards      {shards}")?;
-        writeln!(f, "seats       {backers} to back a block, {checkers} to check it")?;
+        writeln!(
+            f,
+            "votes       {backers} to back a block, and at least {checkers} more to check it"
+        )?;
         match self.reference_probe_ns {
             Some(probe_ns) => write!(
                 f,

@@ -45,6 +45,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         for seat in &network.pending.novices {
             tell!("Validator {seat} is new, and has yet to say that it holds the whole history.");
         }
+        for entry in listed.iter().filter(|entry| args.wait && !entry.is_approved()) {
+            tell!("Did not wait for motion {}, since it needs more approvals.", entry.motion.id());
+        }
         let all = dropped.iter().chain(listed.iter().map(|entry| &entry.motion));
         Ok(all.map(|motion| network.show(motion)).collect())
     })?;
