@@ -11,9 +11,9 @@ use lattice_api::{
 };
 use lattice_execution::Executor;
 use lattice_protocol::{
-    Block, Change, Committee, Decision, Digest, HexBytes, Secret, Signed, Succession,
+    Block, Change, Committee, Decision, Digest, HexBytes, Reason, Secret, Signed, Succession,
 };
-use lattice_testnet::scenario::parse_period;
+use lattice_testnet::{scenario::parse_period, tell};
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
 use tokio::time::Instant;
@@ -127,6 +127,12 @@ fn submit(
         is_rejected = proved.verdict.decision == Decision::Reject;
     }
     args.output.print(&answer)?;
+    if let Answer::Decided(proved) = &answer
+        && proved.verdict.reason == Some(Reason::Refused)
+        && !args.output.json
+    {
+        tell!("The validators found that it takes too long, or does not give its claimed result.");
+    }
     Ok(exit::answer(!is_rejected))
 }
 
