@@ -168,7 +168,8 @@ impl fmt::Display for Overview {
         }
         writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
         writeln!(f, "network    {name:?} {network}")?;
-        let Status { era, pending_motions, .. } = &self.status;
+        let Status { era, pending_motions, version, .. } = &self.status;
+        writeln!(f, "release    {version}")?;
         writeln!(f, "changes    era {era}, {pending_motions} pending")?;
         if let Some(state @ (RosterState::Matched | RosterState::Pending { .. })) =
             &self.status.roster

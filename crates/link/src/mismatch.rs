@@ -47,7 +47,7 @@ impl fmt::Display for Mismatch {
             let (theirs, ours) = (theirs.version, ours.version);
             write!(
                 f,
-                "validator {peer} runs another release: its messages have version {theirs}, and this node's {ours}"
+                "validator {peer} runs another release: its messages have version {theirs}, and this node's {ours}. That is expected for a moment while a network switches releases"
             )
         }
     }
