@@ -31,6 +31,8 @@ Any such wait ends when the block is 30 s old, less nine heights. There is none 
 | `peak-failure`, 12 new seeds, with the other changes of that entry | 3 of 948, of which 2 had three vouches | 2, and neither had |
 | `third-down`, the same | 2 had no dispute, of which 1 had three vouches | 1, and it had not |
 
+In [three real peaks on a quiet host](the-slowest-blocks.md#real-processes-showed-no-gain), 91 of 93 bad blocks were punished before, and all 93 now. The two came just after the restart, and had eight and nine plain vouches but no backing.
+
 The simulator loses no batch that lanes have seen, so the first cause is covered by the planner's tests in `hearing.rs`. `waits` counts both kinds, as `unbacked` and `let_off`.
 
 ## What failed

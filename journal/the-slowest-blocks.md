@@ -55,6 +55,24 @@ A quarter was chosen. Without any such bound, nearly every block of `large-peak`
 
 By themselves, in medians of 12 or 18 seeds: going first took undisputed blocks from 8.6 to 7.4, and seated hedges on top of that to 7.0. On usual heights, seated hedges alone gave 7.0 → 6.7, and preferring the heard alone 7.0 → 5.5.
 
+## Real processes showed no gain
+
+These are short peaks on 900 processes, alternating on a quiet host of 32 cores, with the trace on and only the planner changed. P1 to P7 held in all six.
+
+| Seed | Before | Now | Bad blocks punished |
+|---|---|---|---|
+| 9101 | 15.5 / 9.7 | 14.2 / 8.8 | 31 → 31 of 31 |
+| 9102 | 18.5 / 13.2 | 20.0 / 15.0 | 29 → 31 |
+| 9103 | 15.0 / 7.8 | 18.0 / 8.2 | 31 → 31 |
+
+Two of three seeds got slower, and both medians lie within the earlier range. Three runs cannot tell a small loss from noise. **The goal of 15 / 6 stays missed there.**
+
+So my guess that the real tail is the simulated one was mostly wrong. In two seeds the slowest blocks came 25 to 35 s after the crash, behind a burst of runaway blocks, and even the median undisputed block then took 6 to 12 s.
+A rule for the oldest few cannot help that. With `--entry-cost 500us` the simulator gives those seeds 17.5 / 7.8, 21.4 / 8.7 and 15.0 / 7.2, so it has the disputes about right, and is still too hopeful for the rest.
+The host was 80% busy. The median answer took 0.3 s to be logged in a calm, 0.8 s in that burst, and 1.1 to 1.7 s once the 180 had restarted. I did not trace that backlog lane by lane.
+
+The rule stays for its simulated gains, which stand for validators with machines of their own. No run on such machines has confirmed them.
+
 ## What failed
 
 [One patch](the-slowest-blocks/trials.patch) holds all of these, each behind a variable. It applies on top of the trace, to the code before the changes above.
