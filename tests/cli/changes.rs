@@ -110,7 +110,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
     }
     assert_eq!(printed.matches("shard 0, slot 1: accept (final: ").count(), 4, "{printed}");
     let (status, explained) = (json(&folder, "erin.json"), json(&folder, "explained.json"));
-    assert_eq!((&status["era"], &status["rules"]["depth_us"]), (&3.into(), &3_000_000.into()));
+    assert_eq!((&status["era"], &status["rules"]["depth_us"]), (&4.into(), &3_000_000.into()));
     assert_eq!(explained["holder"]["signing_key"], dave);
     assert_eq!(
         (&explained["lost"], &explained["bounds"]["factor"]),
@@ -125,7 +125,7 @@ fn a_key_a_slashed_validator_and_a_rule_change_and_the_first_genesis_proves_all(
     folder.edit_json("new-verdict.json", |verdict| {
         _ = verdict["proof"]["handovers"].as_array_mut().unwrap().pop()
     });
-    folder.says("verify new-verdict.json", 1, "the handovers at hand lead to era 2");
+    folder.says("verify new-verdict.json", 1, "the handovers at hand lead to era 3");
 }
 
 #[test]

@@ -7,6 +7,16 @@ use crate::{
 };
 
 #[test]
+fn one_validator_is_added_and_another_removed() {
+    let mut steps = shell_blocks_under("docs/resizing.md", "Seats");
+    steps.push("lattice status --node 127.0.0.1:7704 || true".into());
+    let printed = follow_the_manual(&Folder::new(), &steps.join("\n"));
+    for expected in ["validator  4 of 5, ready", "safe to stop this node", "validator  4 of 4"] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+}
+
+#[test]
 fn four_validators_become_ten_and_then_five() {
     let afterwards = r#"
         # A leaver starts again with the flags that it always had.
@@ -24,7 +34,7 @@ fn four_validators_become_ten_and_then_five() {
         lattice status --node 127.0.0.1:7709 --wait 1m > /dev/null || true
         lattice submit --key producer/shard0.key --slot 12 --node 127.0.0.1:7709
         lattice genesis --continue genesis.json --data alice/data --accept-loss --out next.json"#;
-    let steps = [shell_blocks_under("docs/resizing.md", "Seats"), vec![afterwards.into()]].concat();
+    let steps = [include_str!("resizing.sh"), afterwards];
     let printed = follow_the_manual_for(600, &Folder::new(), &steps.join("\n"));
     for expected in [
         "validator  9 of 10, ready",
@@ -44,9 +54,9 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
     let mut manual = shell_blocks_under("docs/resizing.md", "Shards and stakes");
     let killing = r#"
         dave=$!
-        eval "calm_$(declare -f pass)"
-        pass() {
-            calm_pass
+        eval "calm_$(declare -f enact)"
+        enact() {
+            calm_enact "$@"
             kill -KILL $dave
             wait $dave || true
             lattice node --config dave/node.toml 2>> dave/log &
