@@ -34,7 +34,7 @@ With --continue it makes the file with which a network goes on after it has lost
 too many signing records. That is the last resort: first start every node that you can, and read
 docs/recovery.md. Old verdicts still check under the new file, and those that were given up do not.
 
-  lattice genesis --continue genesis.json --data lattice-data --ask node1:7700 node2:7700 --out next.json")]
+  lattice genesis --continue genesis.json --data lattice-data --ask alice.example:7700 bob.example:7700 --out next.json")]
 pub struct Args {
     #[command(flatten)]
     founding: Option<Founding>,
