@@ -16,7 +16,7 @@ Only the last was built.
 | Ask a sample and no more | 43,000 | One censored answer reaches a twentieth of the voters |
 | Whoever is asked sends its answer to all | Up to 540,000 | After a restart hundreds have one |
 | 16 tellers ask all, and all ask the tellers | 50,000 | Known tellers can be hunted, and they need the proposal, which the censor withholds |
-| **Ask 48, and show a left-out answer to 32 others, who do the same** | 43,000, as many answers at most, and 29,000 for a refusal | Chosen |
+| **Ask 48, and show a left-out answer to 32 others, who do the same** | 43,000, as many answers at most, and 29,000 for a refusal | Chosen, and later raised to 164 |
 
 A third of all validators ask any one of the missing 16 times on average, so all miss it in about one canvass in nine million. That is without loss; with 30% each way it is one in 2,500, where the old canvass had no such chance to speak of.
 Those are the worst cases, in which all are missing and one answer decides. Where one report would make up the quorum, only a third are missing, and each is asked 48 times.
@@ -25,6 +25,15 @@ Two hops then reach most voters. A node keeps what it was shown even before it h
 The price is a round trip more at a height that gives a block up, if over 16 are missing. With fewer, each voter asks them all and waits as long as before. The canvass's messages no longer draw echoes, beyond [the budget for chatter](what-a-busy-leader-sends.md).
 
 Two tests of 31 whole nodes failed on the old code. One counted 2,790 questions for 1,488. In the other, an answer that a single voter had found stayed out of the verdict.
+
+## A larger sample
+
+One in 2,500 is too much, since a right answer outranks a prompt one. A reviewer (a model that wrote none of the code) also showed that it is one in 200 if the author is so far away that only its answer to the first ask is in time.
+
+The three asks now go to 100, 32 and 32, where each went to 16. By arithmetic the first alone then misses an answer less than once in ten million times, at 30% loss and with all missing. A unit test works that out from the asks that are made.
+That is 148,000 questions among 900, against up to 2.4 million. With at most 32 missing, each voter asks them all three times and waits no further round trip, as in the old canvass. So the tests of whole nodes now have 40.
+
+All the runs below had the sample of 48.
 
 ## Why a canvass ran at all
 

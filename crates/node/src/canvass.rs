@@ -2,7 +2,7 @@
 //!
 //! The log cannot tell a validator that is down from one that its leaders censor. Its peers can.
 //!
-//! Each voter asks only a few of the missing, so that a canvass costs a node the same in any network.
+//! Each voter asks only some of the missing, so that a canvass costs a node the same in any network.
 //! Some voters still reach each of them, and one that finds an answer left out shows it to others,
 //! who do the same.
 
@@ -20,11 +20,11 @@ use tokio::time::Instant;
 
 /// One is enough to stop a proposal, and these fit a datagram.
 pub const MOST_ANSWERS: usize = 8;
-/// Where 30% of all datagrams are lost, 87% of the voters then hear from any one validator.
-const ASKS: u32 = 3;
-/// A batch needs the votes of a third who are honest. All of them miss any one validator in under one
-/// canvass in a million.
-const ASKED_AT_ONCE: usize = 16;
+/// How many each ask goes to. A batch needs the votes of a third who are honest. Even where 30% of all
+/// datagrams are lost, their first asks alone miss any one validator less than once in ten million times.
+const ASKED: [usize; 3] = [100, FEW_MISSING, FEW_MISSING];
+/// If no more are missing, 87% of the voters hear from any one of them at that loss, without help.
+const FEW_MISSING: usize = 32;
 /// So many hear of a left-out answer from each voter that has it. Two such hops reach nearly all.
 const TOLD: usize = 32;
 /// One that began ahead of its proposal is good for so many times its own wait: two slow heights.
@@ -74,14 +74,14 @@ impl Canvasses {
 
     /// Whom to ask now, and about which blocks.
     pub fn take_due_asks(&mut self, now: Instant) -> Vec<(Vec<ValidatorId>, Vec<BlockRef>)> {
-        let is_due =
-            |it: &&mut Canvass| it.asks < ASKS && now >= it.began + CANVASSED_EVERY * it.asks;
+        let is_due = |it: &&mut Canvass| now >= it.began + CANVASSED_EVERY * it.asks;
         let ask = |canvass: &mut Canvass| {
+            let count = *ASKED.get(canvass.asks as usize)?;
             canvass.asks += 1;
             let silent = canvass.missing.iter().filter(|id| !canvass.answers.contains_key(id));
-            (silent.copied().sample(&mut self.rng, ASKED_AT_ONCE), canvass.blocks.clone())
+            Some((silent.copied().sample(&mut self.rng, count), canvass.blocks.clone()))
         };
-        self.recent.iter_mut().filter(is_due).map(ask).collect()
+        self.recent.iter_mut().filter(is_due).filter_map(ask).collect()
     }
 
     /// Where busy lanes keep finishing, later answers would stop one honest leader after another.
@@ -160,7 +160,7 @@ impl Canvass {
     pub fn conclude(&mut self, proposed: Instant, now: Instant) -> bool {
         let ends = self.began + self.wait();
         self.is_over = now >= ends;
-        let has_asked_all = self.missing.len() <= ASKED_AT_ONCE;
+        let has_asked_all = self.missing.len() <= FEW_MISSING;
         self.is_over
             && (has_asked_all || now >= ends.max(proposed + CANVASS_GRACE) + self.round_trip)
     }

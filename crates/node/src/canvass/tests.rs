@@ -38,6 +38,21 @@ fn one_that_asked_only_some_listens_to_the_others_for_each_proposal() {
 }
 
 #[test]
+fn with_164_questions_each_even_a_far_validator_on_lossy_paths_is_hardly_ever_missed() {
+    for validators in [100, 900, 2000] {
+        let start = Instant::now();
+        let mut all = begun(validators, start);
+        let asks = (0..10).flat_map(|ticks| all.take_due_asks(start + TICK * ticks));
+        let asked = Vec::from_iter(asks.map(|(to, _)| to.len()));
+        // All are missing, and only its answer to the first ask would be in time.
+        let is_heard = asked[0] as f64 / f64::from(validators) * 0.7 * 0.7;
+        let all_miss_it = (1.0 - is_heard).powi((validators / 3).into());
+        assert!(all_miss_it < 1e-7, "{all_miss_it} among {validators}");
+        assert_eq!(asked.iter().sum::<usize>(), 164);
+    }
+}
+
+#[test]
 fn a_forged_answer_stops_nothing_and_hides_no_other() {
     let (mut all, forged, signed) = (begun(5, Instant::now()), block(0, 1, 1), block(0, 2, 1));
     all.note_answers(1, &[forged]);
@@ -77,7 +92,7 @@ fn votes_for_a_censor(validators: u16, shown: u16, loss: f64, seed: u64) -> usiz
     for id in 1..=shown {
         let voter = voters.entry(id).or_insert(Canvasses::new(rng.random()));
         of_the_first(voter, validators, start);
-        for ticks in 0..ASKS {
+        for ticks in 0..3 {
             let asks = voter.take_due_asks(start + TICK * ticks);
             if asks[0].0.contains(&0) && rng.random_bool((1.0 - loss).powi(2)) {
                 voter.note_answers(0, &[answer]);

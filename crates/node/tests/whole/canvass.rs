@@ -1,4 +1,4 @@
-//! A dispute runs out among 31 nodes, all but one of which have not reported.
+//! A dispute runs out among 40 nodes, all but one of which have not reported.
 
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
@@ -8,7 +8,7 @@ use lattice_protocol::{
 };
 use std::sync::{Arc, Mutex};
 
-const VALIDATORS: u16 = 31;
+const VALIDATORS: u16 = 40;
 /// The cluster's lanes say nothing about this shard.
 const BLOCK: Block =
     Block { shard: 4, slot: 1, units: 1, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
@@ -61,10 +61,10 @@ async fn verdict_after_a_canvass(finder: Option<usize>) -> (Verdict, usize) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_voter_asks_48_questions_however_many_are_missing() {
+async fn a_voter_asks_only_32_of_the_missing_again() {
     let (verdict, questions) = verdict_after_a_canvass(None).await;
     assert_eq!(verdict.decision, Decision::Reject);
-    assert_eq!(questions, 48 * usize::from(VALIDATORS));
+    assert_eq!(questions, (39 + 2 * 32) * usize::from(VALIDATORS));
 }
 
 #[tokio::test(start_paused = true)]
