@@ -51,7 +51,9 @@ trip, and does not exclude it. So the command also asks for `--accept-loss` if t
 | A restored node stops before it has heard a witness and told the rest, and the witnesses have only locks | It is merely down, and the batch was never final. The four must go on | It had gone back, and the batch was final |
 | Exactly a third says falsely that it has strayed, during a stall or a start. The log waits for `genesis --continue` | They lie, and the rest should go on | It is true, and going on replaces verdicts |
 
-The second is new, and is the price of the mend. So many liars can fork the log anyway, by voting twice.
+The second is new, and is the price of the mend. The need for a stall is no barrier to liars who plan it, since one or two
+silent leaders of theirs make one. So 300 of 900 can stop a healthy log until it is continued. So many can fork it anyway,
+by voting twice.
 
 ## Tests
 

@@ -2,7 +2,7 @@
 
 use super::{deadlines::assert_not_late, plan, with_two_liars};
 use crate::{
-    Plan,
+    Millis, Plan,
     keys::Keys,
     liar::Trick,
     network::Weather,
@@ -16,6 +16,8 @@ use rayon::prelude::*;
 
 /// A term of such heights takes 12 s.
 const TERMS_A_MINUTE: usize = 5;
+/// The censors' six terms, and two for the block itself.
+const LONGEST_WAIT_OF_SEED_0: Millis = 8 * 12_000;
 
 /// A dispute's window holds only two or three terms of such heights.
 fn on_slow_heights(trick: Trick, seed: u64) -> Plan {
@@ -51,6 +53,10 @@ fn assert_right_on_slow_heights(trick: Trick, seeds: u64) {
         let summary = if logs_nothing_for_a_minute { run_patiently(&plan) } else { run(&plan) };
         let summary = summary.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert_eq!(summary.rejections, 0, "seed {seed}: a good block was rejected");
+        if logs_nothing_for_a_minute {
+            assert_eq!(seed, 0, "no other seed has such keys");
+            assert!(summary.longest_wait_ms < LONGEST_WAIT_OF_SEED_0, "{summary:?}");
+        }
         summary.disputes
     });
     assert!(disputes.sum::<u64>() >= seeds);

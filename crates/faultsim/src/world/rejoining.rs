@@ -64,9 +64,11 @@ impl World<'_> {
     }
 
     /// Whether more machines than the fault budget have strayed as far as the newest final view. The
-    /// newest certificate may then be theirs, so the rest must not go on from it (rule H7).
+    /// newest certificate may then be theirs, so the rest must not go on from it (rule H7). Only
+    /// among a multiple of three could they.
     pub(super) fn has_a_rival_drawn_level(&self) -> bool {
-        self.conduct.strays_at(self.history.view()) > fault_budget(self.set.len() as u16)
+        self.set.len().is_multiple_of(3)
+            && self.conduct.strays_at(self.history.view()) > fault_budget(self.set.len() as u16)
     }
 
     fn is_ready(&self, index: usize) -> bool {
