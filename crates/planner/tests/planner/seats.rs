@@ -6,6 +6,15 @@ fn net() -> Planned {
     Planned::new(90, 3, 12)
 }
 
+/// Where along the order the urgent are, and the seated.
+fn positions(net: &Planned, block: BlockRef) -> [Vec<usize>; 2] {
+    let order = net.net.order(block);
+    [Urgent, Seated].map(|priority| {
+        let called = net.called(block, priority);
+        (0..order.len()).filter(|&at| called.contains(&order[at])).collect()
+    })
+}
+
 #[test]
 fn backers_and_checkers_start_at_the_logging_whatever_the_units() {
     for units in [1, u64::MAX] {
@@ -28,7 +37,8 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
     net.wait(1);
     assert_eq!(net.called(block, Spare), net.net.order(block)[15..17]);
     net.wait(1);
-    assert_eq!(net.called(block, Urgent)[..3], [5, 15, 16].map(|at| net.net.order(block)[at]));
+    // Both hedges are overdue by now, and have stand-ins too.
+    assert_eq!(positions(&net, block), [vec![5, 15, 16, 17, 18, 19, 20, 21], vec![]]);
     net.read(&net.net.order(block)[15..17], block, valid(400));
     net.wait(3);
     assert_eq!((net.net.ledger.verdict_count(), net.planner.skipped()), (1, &[silent][..]));
@@ -61,7 +71,7 @@ fn an_overdue_block_counts_on_stand_ins_who_have_been_heard_since_its_logging() 
     // The last seat and the first stand-in may have died together.
     net.read(&order[16..30], other, valid(400));
     net.wait(2);
-    assert_eq!(net.called(block, Urgent)[..4], [14, 16, 17, 18].map(|at| order[at]));
+    assert_eq!(positions(&net, block), [vec![14, 16, 17, 18, 19, 20], vec![]]);
 }
 
 #[test]
@@ -258,16 +268,16 @@ fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
 fn a_shard_gets_its_turn_back_once_those_who_were_against_its_block_are_written_off() {
     let mut net = Planned::new(300, 3, 12);
     net.planner.settings.door = Span::percent(0);
-    // Those who have had no seat would run so old a block first, whatever its turn.
-    net.planner.settings.rescue_from_us = 600 * SECOND;
     let [opposed, other] = [block(0, 1), block(1, 1)];
     net.log([Entry::Block(signed(opposed))]);
     let (opposed, mut liars) = (opposed.reference(), Vec::new());
     // Each second seat lies, so neither margin comes nearer.
-    for pair in net.net.order(opposed)[..160].chunks(2) {
-        net.read(&pair[..1], opposed, valid(900));
-        net.read(&pair[1..], opposed, valid(2900));
-        liars.push(pair[1]);
+    // They take 20 s. An older block would be rescued (W9), whatever its turn.
+    for four in net.net.order(opposed)[..160].chunks(4) {
+        net.log(
+            four.iter().zip([900, 2900, 900, 2900]).map(|(&by, ms)| read(by, opposed, valid(ms))),
+        );
+        liars.extend([four[1], four[3]]);
     }
     net.log([Entry::Block(signed(other))]);
     let goes_first = |net: &Planned| {
