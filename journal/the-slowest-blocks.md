@@ -91,3 +91,22 @@ The rule stays for its simulated gains, which stand for validators with machines
 | Passing over any seat that would take over 1 s | `realistic` undisputed 3.9 → 3.8, for 9% more runs |
 
 No order of work moved the disputes of `storm-40` or `peak-failure` by more than a second. They need lanes, or shorter heights.
+
+## The final figures
+
+These are simulated medians of 16 new seeds, or 5 for `large-*`, from `waits SCENARIO --seed 990000`. P1 to P7 held in all. The [earlier figures](limits-of-the-lanes.md) are from other seeds, and bold ones miss their goal.
+
+| | Earlier | Now | Goal |
+|---|---|---|---|
+| `realistic` | 5.7 / 3.1 | 5.6 / 3.0 | 7 / 3.5 |
+| `peak-failure` | 14.4 / 5.3 | 13.0 / 4.5 | 15 / 6 |
+| `cheap-storm` | 6.8 / 3.1 | 6.7 / 3.1 | 10 / 6 |
+| `storm-40` | 19.0 / 4.3 | **18.2** / 4.0 | 15 |
+| `silent-third` | 14.1 / 6.0 | **14.1** / 6.4 | 13 |
+| `third-down` | 27.8 / 7.8 | **24.8** / 5.5 | 15 |
+| `large-calm` | 8.7 / 5.8 | 8.7 / **5.7** | 10 / 5 |
+| `large-storm` | 10.0 / 6.5 | 10.0 / **6.2** | 13 / 6 |
+| `large-peak` | 22.5 / 15.1 | **24.4** / 10.8 | 22 / 12 |
+| `large-cartel`, shards that do not flood | 10.6 / 14.4 | 17.7 / **15.3** | 30 / 12 |
+
+The disputes of the last two got slower, and I traced neither. In `large-cartel`, 11 of 1,650 bad blocks had three plain vouches and still no dispute.
