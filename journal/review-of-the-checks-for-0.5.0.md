@@ -4,15 +4,17 @@ When a fault test fails, the system is to be fixed. A test that is itself wrong 
 (a model that wrote none of the code) held each check that changed after `89e8937d` to that rule, and read the risky
 changes to the product. It worked from the diff and by arithmetic, and built and ran none of the code.
 
-## Checks that are looser
+## Checks that were looser
 
-| Check | What it now allows | How to tighten it |
+The reviewer named a way to tighten each, and read the mends.
+
+| Check | What it had come to allow | Now |
 |---|---|---|
-| The fault simulation's `has_a_rival_drawn_level` | A network may wait if more restored machines than the fault budget have strayed as far as the newest final view. A fork still fails, and so does a continuation that loses a verdict | Excuse only sets that are a multiple of three, since only there did the product change |
-| `those_who_log_nothing_get_no_good_block_rejected` | A seed whose keys give the censors five terms in a row may go 180 s without a verdict, in place of 60 s. [Seed 0 had begun to fail](censors-who-won-a-minute.md), and the system was not fixed | Pin the seeds that are excused, and bound their wait by the terms won |
-| `a_silent_seat_is_hedged_and_then_written_off…` | It checks the first three who are called, and no longer how many are | Assert the whole list |
-| `a_shard_gets_its_turn_back…` | It turns the rescue off | Keep the default |
-| `lab/upgrade` | Its checks are the same, but validator 1 is always paused before the upgrade. So no run upgrades with all nodes level | Pause it only where the old release needs that |
+| The fault simulation's `has_a_rival_drawn_level` | A network of any size could wait if more restored machines than the fault budget had strayed as far as the newest final view | **Still looser,** but only among a multiple of three, where the product now waits too. A fork still fails, and so does a continuation that loses a verdict |
+| `those_who_log_nothing_get_no_good_block_rejected` | Any seed whose keys give the censors five terms in a row could go 180 s without a verdict, in place of 60 s | **Still looser,** but only for seed 0, and up to 96 s. [That seed had begun to fail](censors-who-won-a-minute.md). The change that tipped it was not found, and the system was not fixed |
+| `lab/upgrade` | Its checks are the same, but validator 1 is always paused before the upgrade | **Still narrower.** No run upgrades with all nodes level. It should pause one only where the old release needs that |
+| `a_silent_seat_is_hedged_and_then_written_off…` | It checked the first three who are called, and no longer how many are | As strict: it asserts the whole list. The planner now calls eight where it called three |
+| `a_shard_gets_its_turn_back…` | It turned the rescue off | As strict: the rescue is on, and the assertions are the same. Its answers come in 20 s in place of 80 s, since an older block is now rescued whatever its turn |
 
 ## Checks that are as strict, or stricter
 
@@ -28,7 +30,7 @@ changes to the product. It worked from the diff and by arithmetic, and built and
 | `nodes_silent` and `unexcused_outage_s` | They show nodes that hung | Those still excuse no wait |
 | `slow.test.js` | It names who is awaited, in both branches | Stricter |
 | `operator.test.js` | It reads the total from the first row, and checks that the list stands still | Stricter |
-| The tests that run the manual | They pick shell blocks by heading | As strict. The old and new blocks have the same commands |
+| The tests that run the manual | They pick shell blocks by heading. One motion became two, and the growth to ten moved to `resizing.sh` | As strict. That script has the old commands, and the manual's shorter example has a new test |
 | `faulty_chain`, `holds`, `released`, the captions test, `wasm-chain` | Shared set-up, or more to check | As strict or stricter |
 
 The renames of `55bcdbea` change no meaning and no JSON key. The scenarios changed in one comment. `golden.txt`,
@@ -47,7 +49,8 @@ So the rule adds no halt, other than beside a rival.
 
 **The sampled canvass.** A censor among 900 needs 300 honest votes. Once one voter finds the censored report and tells
 others, the censor gets about 50 to 80 more, even if it shows its batch to one voter at a time. So it wins only if
-nearly all of the 300 miss the report's author. With one censored report, the chances that all do are these.
+nearly all of the 300 miss the report's author. With one censored report and three asks of 16, the chances that all do
+were these.
 
 | Missing | No loss | 30% loss each way | Only the first ask is answered in time |
 |---|---|---|---|
@@ -56,6 +59,8 @@ nearly all of the 300 miss the report's author. With one censored report, the ch
 
 The second row can occur, since the missing of all blocks that a batch gives up are asked together. The last column
 needs an author whose round trip is 0.2 to 0.3 s over the usual one. The old canvass had no such chance to speak of.
+So the asks now go to 100, 32 and 32. With all missing, 30% loss and only the first ask in time, the chance is
+5 × 10^−8. The test that counts the questions follows that, and is still exact.
 
 **Spares that skip batches.** A spare notarizes only a batch that it has checked. It executes an unchecked one only once
 a quorum has certified it, as a node that catches up does. So no vote or answer rests on signatures that no one checked.
@@ -71,9 +76,13 @@ within about 1.25 s. So it suffices, but it has no test.
 
 ## The promises
 
-The words of P1 to P7, the envelope and the API's promises mean what they did. Two assumptions are new.
+The words of P1 to P7, the envelope and the API's promises mean what they did, with three new exceptions.
 
 - P5 assumes that under `2q − n` validators say falsely that they have strayed. Before, `q` honest nodes with their own
   records always went on. This is the price of mending the fork.
 - P7 assumes that liars are under a third of an open block's own set, where a growth also gives seats away. That hole is
   older, and was only now found.
+- Censoring leaders in a row can get a good block rejected if no voter finds the answer that they left out. That is the
+  price of the sampled canvass.
+
+The shorter manual had dropped three details of continuing a network, which are back. No promise was lost.
