@@ -86,6 +86,14 @@ Over 120 s, on seeds 8401 to 8403, the undisputed wait misses its goal too. Both
 | 0.4.0 | 20.6 (19.9–21.1) | 11.6 (8.5–27.7) | 5.8 (5.6–22.4) |
 | `91c5bcec` | 16.8 (16.8–17.7) | 6.6 (5.3–7.2) | 3.9 (3.2–4.1) |
 
+We repeated that with [spares that leave long batches alone](spares-and-long-batches.md), on seeds 9101 to 9103. The CPU had not moved. The host failed during the last run, for a cause that we do not know, so the second row gives both of its two runs.
+In the other five P1 to P7 held, and every bad block was punished.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s |
+|---|---|---|---|
+| 0.4.0 | 20.8 (20.3–21.0) | 10.1 (9.2–13.4) | 6.1 (5.7–6.9) |
+| `9afb21cd` | 16.7 and 17.2 | 6.5 and 5.6 | 4.0 and 3.2 |
+
 `peak-failure` for 160 s missed its goal of 15 and 6 s, in three alternating pairs on seeds 8501 to 8503. P1 to P7 held in all six. The goal also wants no backer to escape, and one bad block went unpunished.
 
 | | Protocol cores | Disputed p99, s | Undisputed p99, s | Bad blocks punished |

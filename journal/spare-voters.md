@@ -75,3 +75,5 @@ None of these was built. Savings are shares of a node's CPU in `realistic`, by a
   Hence the rule about the last turn's finalization.
 - Finalizations that a spare's own had covered stayed in the list of deferred ones, and their age still set off a check every 2 s. The profile showed a seventh of all pairings there.
 - I first wanted those outside the last certificate to rest, since they are the slowest. But they would rest for good, and would be scattered.
+
+Spares have since come to [leave long batches to the voters](spares-and-long-batches.md). That entry also narrows what ends a rest.
