@@ -8,6 +8,7 @@ mod histories;
 mod kept_seeds;
 mod lost_folders;
 mod lost_records;
+mod open_seeds;
 mod reforms;
 mod regressions;
 mod resizing;
