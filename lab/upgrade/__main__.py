@@ -17,7 +17,7 @@ from lab.upgrade.traffic import Traffic
 
 INITIAL_STAKE = 1_000_000_000
 LAGGARD = 1
-"""Paused during the lies. A dispute that lacks no report ends in the height that opens it."""
+"""Paused during the lies from 0.5.0 on, where a dispute that lacks no report ends as it opens."""
 
 
 def parser() -> argparse.ArgumentParser:
@@ -57,8 +57,11 @@ def without_proofs(verdicts: list[Json]) -> list[Json]:
 
 def await_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
     """Returns the verdicts that the old build has served."""
-    nodes.processes[LAGGARD].send_signal(signal.SIGSTOP)
-    (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed(via=0)))
+    listeners = list(range(nodes.count))
+    if nodes.has_init:
+        nodes.processes[LAGGARD].send_signal(signal.SIGSTOP)
+        listeners.remove(LAGGARD)
+    (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed(listeners)))
     time.sleep(rng.uniform(0, 0.5) ** 2 * 4)
     (nodes.folder / "motions.json").write_text(json.dumps(nodes.ask(0, "/v1/motions")))
     served = nodes.history(0)

@@ -40,10 +40,10 @@ class Traffic:
             return
         self.logged.add(place)
 
-    def lie_until_disputed(self, via: int) -> Json:
+    def lie_until_disputed(self, listeners: list[int]) -> Json:
         """Returns the open blocks, as they were served with a dispute among them."""
         earlier = set(self.is_good)
-        return eventually("a dispute", lambda: self.lie_once(via, earlier))
+        return eventually("a dispute", lambda: self.lie_once(self.rng.choice(listeners), earlier))
 
     def lie_once(self, via: int, spared: set[Place]) -> Json:
         served = self.nodes.ask(via, "/v1/blocks") or {"blocks": []}
