@@ -3,7 +3,7 @@
 use crate::{LATTICE, restores::Homes};
 use lattice_api::{
     client::ClientError,
-    wire::{ErrorCode, Health},
+    wire::{ErrorCode, HandoverPage, Health},
 };
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::{Approval, Digest, Motion, Petition, Release, SNAPSHOT_HEIGHTS, Secret};
@@ -178,6 +178,32 @@ async fn no_node_follows_a_switch_that_the_previous_release_has_long_outlived() 
     homes.shell("rm 1/data/protocol-*");
     homes.start_with_previous(1);
     assert!(homes.runs_previous(1).await);
+}
+
+/// Peers that woke a moment later would find it lapsed, and stay with the previous release.
+#[tokio::test]
+async fn a_node_that_wakes_just_before_a_switch_lapses_lets_it_pass() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    let stand_in = format!("#!/bin/sh\necho $PPID > parent\ntouch ran\nexec '{LATTICE}' \"$@\"\n");
+    homes.folder.write("stand-in", stand_in);
+    homes.shell("install stand-in previous");
+    homes.start_with(1, &["--previous", "./previous"]);
+    assert!(homes.runs_previous(1).await);
+    homes.shell("kill -STOP $(cat parent)");
+    homes.agree_without_1().await;
+    homes.await_next_era().await;
+
+    let page: HandoverPage = homes.client(0).read("/v1/handovers").await.unwrap();
+    let reach = async |heights| {
+        let height = page.handovers[0].header.height + heights;
+        homes.until(1, async |api| Some(api.status().await.ok()?.height >= height)).await;
+    };
+    reach(SNAPSHOT_HEIGHTS - 12).await;
+    homes.shell("kill -CONT $(cat parent)");
+    reach(SNAPSHOT_HEIGHTS + 4).await;
+    assert!(!homes.folder.read("log1").contains(SWITCHED));
 }
 
 #[tokio::test]
