@@ -62,11 +62,14 @@ impl Stall {
         }
     }
 
-    /// A change of names gets a line once the stall is twice as old, so a long one fills no log.
+    /// A new name gets a line once the stall is twice as old, so a long one fills no log. Peers that
+    /// return get none, since they do that a moment before every stall ends.
     fn news(&mut self, age: Duration, silent: &BTreeSet<ValidatorId>) -> Option<&'static str> {
         let news = match &self.told {
             None if age >= STALLED_AFTER => "finality stalled",
-            Some((at, named)) if named != silent && age >= *at * 2 => "finality is still stalled",
+            Some((at, named)) if !silent.is_subset(named) && age >= *at * 2 => {
+                "finality is still stalled"
+            }
             _ => return None,
         };
         self.told = Some((age, silent.clone()));
@@ -100,4 +103,11 @@ fn a_day_of_peers_that_come_and_go_takes_a_few_lines() {
     let lines = Vec::from_iter((0..86_400).filter(is_news));
     assert_eq!((&lines[..3], lines.len()), (&[10, 20, 40][..], 14));
     assert_eq!(ranges(&[2, 6, 7, 8, 9, 11].into()), "2,6-9,11");
+}
+
+#[test]
+fn peers_that_return_are_no_news() {
+    let mut stall = Stall::default();
+    assert!(stall.news(STALLED_AFTER, &[2, 3].into()).is_some());
+    assert_eq!(stall.news(STALLED_AFTER * 4, &[].into()), None);
 }
