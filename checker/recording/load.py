@@ -30,6 +30,7 @@ LIE_PERIOD_S = 0.02
 LONGEST_LIE_S = 4.0
 # A block that is sent so many heights before an era's end is still open then.
 LAST_HEIGHTS = 8
+SNAPSHOT_HEIGHTS = 64
 
 
 @dataclass
@@ -210,7 +211,9 @@ class Load:
 def last_height(motions: Json) -> float:
     """The height with which this page of motions expects the era to end, or infinity."""
     heights = (it.get("height") or it.get("vacates_after") for it in motions["motions"])
-    return float(min(filter(None, heights), default=math.inf))
+    # A vacating that has missed its height waits for the next at which an era can end.
+    soonest = math.ceil(motions["height"] / SNAPSHOT_HEIGHTS) * SNAPSHOT_HEIGHTS
+    return float(max(soonest, min(filter(None, heights), default=math.inf)))
 
 
 def _duration(seconds: float) -> Json:
