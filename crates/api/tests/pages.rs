@@ -46,8 +46,10 @@ impl Network {
     /// Three find it far too long to vouch for.
     async fn refuse(&self, slot: u32) -> BlockRef {
         let block = self.open(slot).await;
-        join_all((0..3).map(|id| self.count(id, block, reading(Finding::Valid, 1450)))).await;
-        self.verdict(0, block).await;
+        // Leaders log the votes against a young block by turns, so one that is not needed can be late.
+        join_all((0..3).map(|id| self.settle(id, block, reading(Finding::Valid, 1450)))).await;
+        let reason = self.verdict(0, block).await.verdict.reason;
+        assert_eq!(reason, Some(lattice_protocol::Reason::Refused));
         block
     }
 

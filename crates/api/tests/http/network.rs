@@ -321,12 +321,22 @@ impl Network {
 
     /// Has a report counted, through node 0.
     pub async fn count(&self, validator: ValidatorId, block: BlockRef, reading: Reading) {
+        assert_ne!(self.settle(validator, block, reading).await, Outcome::Late);
+    }
+
+    /// Sends a report through node 0 until it has an outcome.
+    pub async fn settle(
+        &self,
+        validator: ValidatorId,
+        block: BlockRef,
+        reading: Reading,
+    ) -> Outcome {
         let report = self.report(validator, block, reading);
         let status = eventually(async || {
             let status = self.client(0).submit_report(&report).await.unwrap().status;
             (status != Outcome::Pending).then_some(status)
         });
-        assert_ne!(status.await, Outcome::Late);
+        status.await
     }
 
     /// Has a lane give a reading, and waits until node 0 has it in the log.
