@@ -18,7 +18,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Acceptance in a dispute needs more than half of all validators | [right-verdicts](right-verdicts.md) |
 | Re-execution stops early | [depth](depth.md) |
 | Whoever opens a dispute that others do not bear out goes to the bench | [openers](openers.md) |
-| Voters ask the missing before a block is rejected, so censors cannot cause that | [canvass](canvass.md) |
+| Voters ask the missing before a block is rejected, so censors cannot cause that | [canvass](canvass.md), [sampled-canvass](sampled-canvass.md) |
 | A probe steadies each machine's ratio, and the genesis pins the reference machine | [calibration](calibration.md), [reference-cartel](reference-cartel.md) |
 | Rules under which a promise cannot hold are refused | [safe-rules](safe-rules.md) |
 
@@ -29,6 +29,7 @@ This index lists the decisions that still stand, and then those that were replac
 | The planner asks one question: which lanes can give the missing answers soonest? | [one-question](one-question.md), [slow-lanes](slow-lanes.md), [limits-of-the-lanes](limits-of-the-lanes.md) |
 | Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md) |
 | A validator can have several lanes, each with the chain's executor in a worker process | [lanes](lanes.md), [worker](worker.md), [sleeping-executors](sleeping-executors.md) |
+| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [check-executor](check-executor.md) |
 | Runs are timed on the CPU clock, in slices that filter out noise | [timing-noise](timing-noise.md) |
 
 ### The log and the network
@@ -38,7 +39,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Validators vote by locks, which lie in a signing record outside the data folder | [locks](locks.md), [record-in-two-blocks](record-in-two-blocks.md) |
 | Leaders are drawn by lot, and no one can choose a key that wins | [leaders](leaders.md), [ground-keys](ground-keys.md) |
 | Reports carry Ed25519 signatures that are checked in batches, and only votes use BLS | [signatures](signatures.md), [aggregation](aggregation.md), [budget-of-a-node](budget-of-a-node.md) |
-| A quarter of the voters rest in each view | [spare-voters](spare-voters.md) |
+| A quarter of the voters rest in each view | [spare-voters](spare-voters.md), [spares-and-long-batches](spares-and-long-batches.md) |
 | Long proposals travel in coded pieces | [coded-proposals](coded-proposals.md) |
 | The link is the project's own, on UDP, with detours around cuts | [detours](detours.md), [link-repair](link-repair.md) |
 | A node finds its uplink's rate, and history takes the room that is left | [pacing](pacing.md), [room-for-history](room-for-history.md) |
@@ -50,7 +51,7 @@ This index lists the decisions that still stand, and then those that were replac
 | The journal and the verdicts are plain files, the database is behind checksums, and damage is repaired from peers | [storage](storage.md), [damage](damage.md), [redb-contract](redb-contract.md) |
 | An empty node votes before it has fetched old verdicts | [age](age.md) |
 | A history begins with `lattice init`, and nothing is guessed from files | [explicit-first-start](explicit-first-start.md), [no-forensics](no-forensics.md), [folder-labels](folder-labels.md) |
-| After a cold start, nodes work at once and hold back finality for 30 s | [the-hold](the-hold.md), [verdicts-of-a-hold](verdicts-of-a-hold.md) |
+| After a cold start, nodes work at once and hold back finality for 30 s | [the-hold](the-hold.md), [verdicts-of-a-hold](verdicts-of-a-hold.md), [exactly-a-third-strayed](exactly-a-third-strayed.md) |
 | A witness of lost history is heard from any address, with or without its folder | [calls-at-the-source](calls-at-the-source.md), [handovers-beside-the-record](handovers-beside-the-record.md) |
 | Giving up history makes a new id | [anchors](anchors.md), [anchors-after-a-fork](anchors-after-a-fork.md) |
 
@@ -59,10 +60,11 @@ This index lists the decisions that still stand, and then those that were replac
 | Decision | Entries |
 |---|---|
 | A quorum's motion takes effect at a handover, and says what it takes for granted | [seats](seats.md), [premises-of-motions](premises-of-motions.md) |
-| Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md) |
+| Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md), [sets-between-two-sets](sets-between-two-sets.md) |
 | Seats change hands no faster than the history does | [pace-of-seats](pace-of-seats.md), [leavers](leavers.md) |
 | Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md) |
 | Each operator's work is counted under the proof | [provable-work](provable-work.md) |
+| A shard's figures are computed when they are asked for | [shard-pages](shard-pages.md) |
 | Followers serve the public, and event ids mean the same on every node | [followers](followers.md), [event-ids](event-ids.md), [http-limits](http-limits.md) |
 
 ### Testing

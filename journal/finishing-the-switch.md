@@ -63,3 +63,8 @@ One run each. The small ones shared a busy machine, and the large one had 32 cor
 Further runs among seven gave at most 9.5, 13.6 and 15.4 s from 0.4.0, and 15.1 and 16.0 s from this release. In two of those five, no dispute was open at the very handover.
 In the first, the disputes waited for a lane that was paused and then killed. Every liar was slashed. On 900, the ready nodes stopped their children within a second of each other, and were up 2.4 s later.
 They then took 14 s to hear one another, as in any cold start, while sharing those cores. So the minute holds from 0.4.0, but the 15 s for later switches is not shown at that size.
+
+## A lapse that split the nodes
+
+A tester (a model that wrote none of the code) woke three paused nodes two heights before a lapse, and three just after it. Four of seven then ran one release and three the other, and the log halted.
+Any threshold has such an edge, so there are now two. A running node takes a switch only within 48 heights, and a stranded one within 64. If the first kind halts the old release, the rest still follow. Ignoring the lapse when stranded would have let a node switch alone in any later halt.

@@ -91,7 +91,7 @@ async fn a_node_without_a_current_state_shows_no_stakes() {
 async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
     let network = Network::ready().await;
     eventually(async || network.html("/").await.contains("status good").then_some(())).await;
-    join_all((0..OWN_PLACES as u32).map(|slot| network.refuse(slot))).await;
+    join_all((0..OWN_PLACES as u32 - 2).map(|slot| network.refuse(slot))).await;
     let more = (8..60).map(|slot| network.block(0, slot, 1));
     let bodies = more.map(|block| serde_json::to_vec(&block).unwrap());
     let answers = join_all(bodies.map(|body| network.ask("POST", "/v1/blocks", body))).await;
