@@ -101,6 +101,13 @@ In the other five P1 to P7 held, and every bad block was punished.
 | 0.4.0 | 21.0 | 28.4 (22.0–32.0) | 17.7 (14.0–18.6) | 151 of 153 |
 | `ca810559` | 20.0 | 17.2 (16.8–19.3) | 10.0 (8.6–11.0) | 152 of 153 |
 
+A later build missed both waits again, on seeds 9201 to 9203, and met them only in its best run. P1 to P7 held in all six, and no backer escaped: the five blocks that 0.4.0 left unpunished were rejected without a dispute.
+
+| | Protocol cores | Disputed p99, s | Undisputed p99, s | Bad blocks punished |
+|---|---|---|---|---|
+| 0.4.0 | 21.2 (20.6–21.2) | 23.2 (23.2–30.8) | 16.0 (11.1–16.7) | 148 of 153 |
+| `97dfe6bb` | 19.4 (18.8–19.6) | 19.0 (13.8–22.1) | 7.4 (5.8–8.1) | 153 of 153 |
+
 In one run of `realistic` for 100 s, all 900 lost power from 40 to 45 s. The promises held. The longest wait was 47.2 s from submission, and 41.4 s from the restart.
 
 ## `cheap-storm` misses its goal
