@@ -5,7 +5,7 @@
 //!
 //! `cargo run --release -p lattice-execution --example cold_slices -- SHARE THREADS SECONDS`
 
-use lattice_execution::{CHUNKS, CpuShare, Maze, Meter, Speed, Stopwatch, Walk};
+use lattice_execution::{CHUNKS, CpuShare, Maze, Meter, Speed, Stopwatch, Walk, counted_us};
 use lattice_protocol::{Block, HexBytes};
 use std::{
     error::Error,
@@ -22,15 +22,16 @@ fn reading(stopwatch: &mut Stopwatch<Maze>, reads: u64) -> f64 {
     let block =
         Block { shard: 0, slot: 0, units: Maze::units_for(reads, &salt), salt, result: salt };
     let mut run = stopwatch.begin(&block).expect("the workload cannot fail");
-    let (before_ns, mut time_us) = (f64::from(stopwatch.probe()), 0);
+    let (before_ns, mut slices) = (f64::from(stopwatch.probe()), Vec::new());
     loop {
         let start = Instant::now();
         let slice = stopwatch.run(&mut run, 200_000).expect("the workload cannot fail");
-        time_us += slice.time_us;
+        slices.push(slice);
         let after_ns = slice.result.map(|_| f64::from(stopwatch.probe()));
         thread::sleep(Duration::from_micros(slice.time_us).saturating_sub(start.elapsed()));
         if let Some(after_ns) = after_ns {
-            let probes = (time_us - slice.noise_us) as f64 * 1000.0 / (before_ns * after_ns).sqrt();
+            let time_us = counted_us(&slices, stopwatch.share());
+            let probes = time_us as f64 * 1000.0 / (before_ns * after_ns).sqrt();
             return probes * (CHUNKS as u64 * Maze::PROBE_READS) as f64 / reads as f64;
         }
     }

@@ -4,7 +4,7 @@
 //! `cargo run --release -p lattice-execution --example timing_noise -- chain|memory THREADS SECONDS`
 
 use lattice_execution::{
-    CpuShare, Executor, Maze, Meter, Speed, Stopwatch, Walk, Workload, thread_cpu_time,
+    CpuShare, Executor, Maze, Meter, Speed, Stopwatch, Walk, Workload, counted_us, thread_cpu_time,
 };
 use lattice_protocol::{Block, HexBytes};
 use std::{
@@ -43,14 +43,14 @@ fn sample(
         let units = units_in(share.cpu_time(Duration::from_millis(work_ms)), &salt);
         let block = Block { shard: 0, slot: 0, units, salt, result: salt };
         let mut run = stopwatch.begin(&block).expect("the workload cannot fail");
-        let (mut plain_us, mut sliced_us) = (0.0, 0);
+        let (mut plain_us, mut slices) = (0.0, Vec::new());
         loop {
             let start = thread_cpu_time();
             let slice = stopwatch.run(&mut run, 200_000).expect("the workload cannot fail");
             plain_us += share.lane_time(thread_cpu_time() - start).as_micros() as f64;
-            sliced_us += slice.time_us;
+            slices.push(slice);
             if slice.result.is_some() {
-                let (time_us, probe_ns) = (sliced_us - slice.noise_us, stopwatch.probe());
+                let (time_us, probe_ns) = (counted_us(&slices, share), stopwatch.probe());
                 return Sample {
                     work_ms,
                     time_us: time_us as f64,

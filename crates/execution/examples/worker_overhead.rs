@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p lattice-execution --example worker_overhead`
 
-use lattice_execution::{CpuShare, Isolated, Meter, Speed, Stopwatch, Workload, serve};
+use lattice_execution::{CpuShare, Isolated, Meter, Speed, Stopwatch, Workload, counted_us, serve};
 use lattice_protocol::Block;
 use std::{
     env,
@@ -27,12 +27,12 @@ fn block(units: u64) -> Block {
 
 /// Returns the time that the lane would report, and the slices.
 fn execute(meter: &mut impl Meter, block: &Block) -> (u64, u64) {
-    let (mut run, mut time_us, mut slices) = (meter.begin(block).unwrap(), 0, 0);
+    let (mut run, mut slices) = (meter.begin(block).unwrap(), Vec::new());
     loop {
         let slice = meter.run(&mut run, SLICE_US).unwrap();
-        (time_us, slices) = (time_us + slice.time_us, slices + 1);
+        slices.push(slice);
         if slice.result.is_some() {
-            return (time_us - slice.noise_us, slices);
+            return (counted_us(&slices, meter.share()), slices.len() as u64);
         }
     }
 }

@@ -39,11 +39,14 @@ pub(crate) fn without_noise(chunks: &mut [Stretch]) -> (Duration, Duration) {
     (time, capped(chunks, 2).saturating_sub(time))
 }
 
-/// Adds a slice to those of its run, and returns how much longer they all took than at the speed
-/// of the fastest third of their steps.
-pub(crate) fn noise_among(slices: &mut Vec<Stretch>, new: Stretch) -> Duration {
-    slices.extend(Some(new).filter(|new| new.steps > 0));
-    slices.iter().map(|slice| slice.time).sum::<Duration>() - capped(slices, 3)
+/// Takes each slice's whole time and its calm stretch. Returns the part of their time that is left
+/// at the speed of the fastest third of their steps.
+pub(crate) fn calm_share(slices: impl Iterator<Item = (Duration, Stretch)>) -> f64 {
+    let (times, mut calm): (Vec<_>, Vec<_>) = slices.filter(|(_, calm)| calm.steps > 0).unzip();
+    match times.into_iter().sum() {
+        Duration::ZERO => 1.0,
+        time => capped(&mut calm, 3).div_duration_f64(time),
+    }
 }
 
 #[cfg(test)]
@@ -57,9 +60,8 @@ mod tests {
     #[test]
     fn a_slow_slice_is_noise_wherever_it_falls_and_a_false_fast_one_sets_no_speed() {
         let noise_us = |slices: &[(u64, u64)]| {
-            let mut earlier = Vec::new();
-            let noises = slices.iter().map(|&slice| noise_among(&mut earlier, stretch(slice)));
-            noises.fold(0, |_, noise| noise.as_micros())
+            let calm = calm_share(slices.iter().map(|&it| (stretch(it).time, stretch(it))));
+            ((1.0 - calm) * slices.iter().map(|&(_, us)| us as f64).sum::<f64>()).round() as u64
         };
         let (calm, slow) = ((1000, 500), (1000, 1100));
         assert_eq!(noise_us(&[slow, calm, calm, calm]), 600);

@@ -1,8 +1,8 @@
 //! Times an executor by a CPU clock.
 
 use crate::{
-    Clock, CpuShare, Executor, LocalError, Meter, RunState, Slice,
-    noise::{Stretch, noise_among, without_noise},
+    Clock, CpuShare, Executor, LocalError, Meter, RunState, Slice, Steps,
+    noise::{Stretch, without_noise},
     sleep_watch::SleepWatch,
 };
 use lattice_protocol::{Block, Digest, HexBytes};
@@ -28,10 +28,6 @@ const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 20;
 const SHORTEST_CALL: Duration = Duration::from_micros(250);
 /// A block that has hung the executor is run again in calls of this part of an ordinary one.
 const SHORT_CALL_PART: u64 = 64;
-/// Of a run with fuel. An overlong block is 4/3 of `overrun`, so a quarter would let it reach that.
-const MOST_DISCOUNTED_PART: u32 = 5;
-/// The CPU that a burst of interrupts takes. So much may be discounted from any run with fuel.
-pub(crate) const BURST: Duration = Duration::from_millis(3);
 
 /// The time of [`CHUNKS`] calls of `work` without noise, going by this many.
 pub(crate) fn time_chunks(clock: Clock, calls: usize, mut work: impl FnMut()) -> Duration {
@@ -56,7 +52,6 @@ pub struct Stopwatch<E> {
     share: CpuShare,
     /// The latest batch of even units, which saves each run from finding its chunk size again.
     batch: Batch,
-    crowding: f64,
     most_units: u64,
     sleep_watch: Option<SleepWatch>,
 }
@@ -74,9 +69,6 @@ pub struct TimedRun<R> {
     is_loaded: bool,
     has_short_calls: bool,
     batch: Batch,
-    slices: Vec<Stretch>,
-    /// The time of all chunks, with their noise.
-    unfiltered: Duration,
 }
 
 impl<R> TimedRun<R> {
@@ -125,7 +117,7 @@ impl<E: Executor> Stopwatch<E> {
                 .map_or(most, |block| (block.units / CHUNKS as u64).clamp(least, most)),
         };
         let batch = Batch::UNKNOWN;
-        Self { executor, clock, share, batch, crowding: 1.0, most_units, sleep_watch: None }
+        Self { executor, clock, share, batch, most_units, sleep_watch: None }
     }
 
     /// Makes it measure [`Slice::asleep_us`], which takes a thread. The built-in workloads never sleep.
@@ -214,56 +206,50 @@ impl<E: Executor> Stopwatch<E> {
         Ok(chunks)
     }
 
-    /// Runs a batch, and returns its time and the noise in the whole run so far.
+    /// Runs a batch, and returns its time and its steps.
     fn execute(
         &mut self,
         timed: &mut TimedRun<E::Run>,
         budget: Duration,
-    ) -> Result<[Duration; 2], LocalError> {
+    ) -> Result<(Duration, Option<Steps>), LocalError> {
         let done_before = timed.units_done;
         let part = timed.units.div_ceil(FEWEST_SLICES).max(timed.batch.units_in(FINEST_SLICE));
         let planned = timed.batch.units_in(budget).min(part);
         let units = planned.min(timed.units - done_before);
         let mut chunks = self.chunks(timed, units, budget)?;
-        let unfiltered: Duration = chunks.iter().map(|chunk| chunk.time).sum();
-        let steps = chunks.iter().map(|chunk| chunk.steps).sum();
+        let time: Duration = chunks.iter().map(|chunk| chunk.time).sum();
+        let count = chunks.iter().map(|chunk| chunk.steps).sum();
         let (calm, doubt) = without_noise(&mut chunks);
-        let alone = |time: Duration| time.div_f64(self.crowding);
-        let slow_slices = noise_among(&mut timed.slices, Stretch { steps, time: alone(calm) });
-        let [time, doubt, noise] = if E::EVEN_UNITS {
-            [calm, doubt, slow_slices]
-        } else {
-            // Slices without fuel are not kept, and count in full.
-            timed.unfiltered += if steps > 0 { alone(unfiltered) } else { Duration::ZERO };
-            let calm: Duration = timed.slices.iter().map(|slice| slice.time).sum();
-            let noise = timed.unfiltered - calm + slow_slices;
-            [
-                unfiltered,
-                Duration::ZERO,
-                noise.min(BURST.max(timed.unfiltered / MOST_DISCOUNTED_PART)),
-            ]
-        };
         // A block's last few units are too short a batch to size the next block's by.
         if units == planned && timed.is_running() {
-            timed.batch = Batch { units: timed.units_done - done_before, time: time + doubt };
+            timed.batch = Batch { units: timed.units_done - done_before, time };
             if E::EVEN_UNITS {
+                timed.batch.time = calm + doubt;
                 self.batch = timed.batch;
             }
         }
-        Ok([time, noise])
+        let steps = Steps { count, time_us: self.lane_us(time), calm_us: self.lane_us(calm) };
+        Ok((time, (count > 0).then_some(steps)))
     }
 
-    /// All the calls of a slice. Returns what [`Self::execute`] does, and the result if the run has ended.
+    fn lane_us(&self, cpu_time: Duration) -> u64 {
+        self.share.lane_time(cpu_time).as_micros() as u64
+    }
+
+    /// All the calls of a slice.
     fn work(
         &mut self,
         timed: &mut TimedRun<E::Run>,
         budget: Duration,
-    ) -> Result<([Duration; 2], Option<Digest>), LocalError> {
+    ) -> Result<Slice, LocalError> {
         self.load(timed, budget)?;
         let has_work = timed.is_loaded && timed.is_running();
-        let times = if has_work { self.execute(timed, budget)? } else { Default::default() };
+        let (time, steps) =
+            if has_work { self.execute(timed, budget)? } else { Default::default() };
         let ended = !timed.is_running() || (timed.is_loaded && timed.units_done == timed.units);
-        Ok((times, ended.then(|| self.conclude(timed))))
+        let result = ended.then(|| self.conclude(timed));
+        let time_us = self.lane_us(std::mem::take(&mut timed.unchunked) + time);
+        Ok(Slice { time_us, asleep_us: 0, steps, units_done: timed.units_done, result })
     }
 
     fn conclude(&mut self, timed: &mut TimedRun<E::Run>) -> Digest {
@@ -286,8 +272,8 @@ impl<E: Executor> Meter for Stopwatch<E> {
         time.as_nanos().try_into().unwrap_or(u32::MAX)
     }
 
-    fn probe_cost(&self) -> f64 {
-        self.share.probe_calls() as f64 / CHUNKS as f64 / self.share.get()
+    fn share(&self) -> CpuShare {
+        self.share
     }
 
     fn test_block(&mut self) -> Option<Block> {
@@ -309,26 +295,12 @@ impl<E: Executor> Meter for Stopwatch<E> {
             is_loaded: false,
             has_short_calls: false,
             batch: self.batch,
-            slices: Vec::new(),
-            unfiltered: Duration::ZERO,
         })
-    }
-
-    fn expect_crowding(&mut self, factor: f64) {
-        self.crowding = factor;
     }
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
-        let (worked, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget));
-        let ([time, noise], result) = worked?;
-        let lane_us = |time| self.share.lane_time(time).as_micros() as u64;
-        Ok(Slice {
-            time_us: lane_us(std::mem::take(&mut timed.unchunked) + time),
-            asleep_us: lane_us(std::mem::take(&mut timed.asleep) + asleep),
-            noise_us: lane_us(noise),
-            units_done: timed.units_done,
-            result,
-        })
+        let (slice, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget));
+        Ok(Slice { asleep_us: self.lane_us(std::mem::take(&mut timed.asleep) + asleep), ..slice? })
     }
 }

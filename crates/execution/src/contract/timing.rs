@@ -1,11 +1,16 @@
-//! Compares the time that a lane would sign for a block with the time that its run took.
+//! Checks that a block's calls compute, and that units which are said to be even are so.
 
 use super::{
     Breach, Outcome, breach,
     calls::{Calls, Spent},
     runs::failed,
 };
-use crate::{Clock, CpuShare, Executor, Meter, Stopwatch, execution::SLICE_US, stopwatch::BURST};
+use crate::{
+    Clock, CpuShare, Executor, Meter, Stopwatch,
+    execution::SLICE_US,
+    noise::{Stretch, calm_share},
+    timesheet::BURST,
+};
 use lattice_protocol::Block;
 use std::time::Duration;
 
@@ -14,7 +19,7 @@ const LEAST_TIME: Duration = Duration::from_millis(600);
 const FEWEST_RUNS: usize = 3;
 /// A lane passes at a half. The work that sleep hides at a third makes a 4.5 s block read as 3 s.
 const MOST_ASLEEP: f64 = 1.0 / 3.0;
-/// The filters may take a fifth off a run with fuel.
+/// Noise leaves more than this of the calmest run.
 const LEAST_COUNTED: f64 = 0.7;
 
 pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome {
@@ -36,26 +41,34 @@ pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome 
     }
     let calmest = runs.into_iter().min_by_key(|&(counted, taken)| taken.saturating_sub(counted));
     let (counted, taken) = calmest.expect("there were runs");
-    let found = format!("a run of {taken:.1?} counted as {counted:.1?}");
-    if counted + BURST < taken.mul_f64(LEAST_COUNTED) {
+    let found = format!("a run of {taken:.1?} takes {counted:.1?} at the pace of its calm part");
+    if E::EVEN_UNITS && counted + BURST < taken.mul_f64(LEAST_COUNTED) {
         return breach(
             found,
-            "Set `EVEN_UNITS` only if all units cost the same. Dear ones are discounted as noise.",
+            "Set `EVEN_UNITS` only if all units cost the same. Dear ones are discounted as noise, up to a fifth of a block.",
         );
     }
     Ok(found)
 }
 
+/// A run's time with all that looks like noise taken out, however much that is.
 fn time(meter: &mut impl Meter, block: &Block, calls: &Calls) -> Result<(Duration, Spent), Breach> {
     let (run, mut spent) = calls.make("begin", || meter.begin(block));
-    let (mut run, mut time_us) = (run.map_err(|error| failed("begin", error))?, 0);
+    let (mut run, mut stretches) = (run.map_err(|error| failed("begin", error))?, Vec::new());
+    let (mut time, mut stepped) = (Duration::ZERO, Duration::ZERO);
     loop {
         let (slice, more) = calls.make("advance", || meter.run(&mut run, SLICE_US));
         let slice = slice.map_err(|error| failed("advance", error))?;
         spent.add(more);
-        time_us += slice.time_us;
+        time += Duration::from_micros(slice.time_us);
+        if let Some(steps) = slice.steps {
+            let [whole, calm] = [steps.time_us, steps.calm_us].map(Duration::from_micros);
+            stepped += whole;
+            stretches.push((whole, Stretch { steps: steps.count, time: calm }));
+        }
         if slice.result.is_some() {
-            return Ok((Duration::from_micros(time_us.saturating_sub(slice.noise_us)), spent));
+            let noise = stepped.mul_f64(1.0 - calm_share(stretches.into_iter()));
+            return Ok((time.saturating_sub(noise), spent));
         }
     }
 }

@@ -57,7 +57,6 @@ pub struct Crash {
 #[derive(Clone)]
 pub struct Isolated {
     supervisor: Arc<Mutex<Supervisor>>,
-    crowding: f64,
 }
 
 /// Dropping it frees the run in the worker.
@@ -71,7 +70,7 @@ impl Isolated {
     /// [`serve`]. The kernel ends a worker with the thread that started it.
     pub fn start(command: impl Fn() -> Command + Send + 'static) -> Result<Self, LocalError> {
         let supervisor = Supervisor::start(Box::new(command))?;
-        Ok(Self { supervisor: Arc::new(Mutex::new(supervisor)), crowding: 1.0 })
+        Ok(Self { supervisor: Arc::new(Mutex::new(supervisor)) })
     }
 
     /// A lane's figures, with what only its workers can tell.
@@ -112,12 +111,8 @@ impl Meter for Isolated {
         Ok(IsolatedRun { meter: self.clone(), ticket })
     }
 
-    fn expect_crowding(&mut self, factor: f64) {
-        self.crowding = factor;
-    }
-
     fn run(&mut self, run: &mut IsolatedRun, budget_us: u64) -> Result<Slice, LocalError> {
-        self.supervisor().run(&mut run.ticket, budget_us, self.crowding)
+        self.supervisor().run(&mut run.ticket, budget_us)
     }
 }
 

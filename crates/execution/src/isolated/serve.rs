@@ -123,8 +123,7 @@ impl<E: Executor> Desk<E> {
                 }
                 self.runs.insert(id, run);
             }
-            Request::Run { run: id, budget_us, crowding } => {
-                self.stopwatch.expect_crowding(crowding);
+            Request::Run { run: id, budget_us } => {
                 return self.timed(id, |Self { runs, stopwatch, .. }| {
                     let run = runs.get_mut(&id).expect("the lane knows which runs are here");
                     let slice = stopwatch.run(run, budget_us)?;

@@ -111,18 +111,13 @@ impl Supervisor {
         Ok(ticket)
     }
 
-    pub fn run(
-        &mut self,
-        ticket: &mut Ticket,
-        budget_us: u64,
-        crowding: f64,
-    ) -> Result<Slice, LocalError> {
+    pub fn run(&mut self, ticket: &mut Ticket, budget_us: u64) -> Result<Slice, LocalError> {
         self.leave_for(*ticket);
         if !self.runs.contains(&ticket.run) {
             return Err(RunLost.into());
         }
         self.served = Some(*ticket);
-        match self.ask(&Request::Run { run: ticket.run, budget_us, crowding }, Some(*ticket))? {
+        match self.ask(&Request::Run { run: ticket.run, budget_us }, Some(*ticket))? {
             Reply::Ran { slice, has_long_calls } => {
                 ticket.has_long_calls = has_long_calls;
                 if slice.result.is_some() {

@@ -28,7 +28,6 @@ pub enum Request {
     Run {
         run: RunId,
         budget_us: u64,
-        crowding: f64,
     },
     End(RunId),
     /// Waits for the threads that the latest run has left at work, which are that run's to pay for.

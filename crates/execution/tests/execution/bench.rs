@@ -1,7 +1,7 @@
 //! A lane on a machine that does what a test tells it.
 
 use lattice_execution::{
-    Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice,
+    Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice, Steps,
 };
 use lattice_planner::{Agenda, Duty, DutyKind, Priority};
 use lattice_protocol::{Block, HexBytes, Reading, Rules};
@@ -66,7 +66,7 @@ pub struct Script {
     pub sleeps_us: Vec<u64>,
     /// How many of the next probes read three times too long.
     pub wild_probes: u32,
-    /// Added to the next slice, and owned up to by those after it.
+    /// Added to the next slice, evenly, so that only the other slices show it to be noise.
     pub burst_us: u64,
     /// It is another version of the executor, which gets only its own test block right.
     pub is_outdated: bool,
@@ -93,7 +93,6 @@ pub struct Scripted(Rc<RefCell<Script>>);
 pub struct Run {
     block: Block,
     units_done: u64,
-    noise_us: u64,
     factor: f64,
     result: HexBytes<32>,
     _memory: Rc<()>,
@@ -135,14 +134,7 @@ impl Meter for Scripted {
                 return Err(RunLost.into());
             }
             let result = HexBytes([if script.is_wrong { 99 } else { 0 }; 32]);
-            return Ok(Run {
-                block: *block,
-                units_done: 0,
-                noise_us: 0,
-                factor: 1.0,
-                result,
-                _memory,
-            });
+            return Ok(Run { block: *block, units_done: 0, factor: 1.0, result, _memory });
         }
         script.begun.push(block.slot);
         if script.fatal.contains(&block.slot) {
@@ -154,7 +146,7 @@ impl Meter for Scripted {
         let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };
         let flip = if take_one(&mut script.flips) { 100 + script.begun.len() as u8 } else { 0 };
         let result = HexBytes([if script.is_wrong || script.is_outdated { 99 } else { flip }; 32]);
-        Ok(Run { block: *block, units_done: 0, noise_us: 0, factor, result, _memory })
+        Ok(Run { block: *block, units_done: 0, factor, result, _memory })
     }
 
     fn run(&mut self, run: &mut Run, budget_us: u64) -> Result<Slice, LocalError> {
@@ -172,15 +164,13 @@ impl Meter for Scripted {
         let units = (budget_us as f64 / slowness).ceil() as u64;
         let units = units.min(run.block.units - run.units_done);
         run.units_done += units;
-        let (noise_us, burst_us) = (run.noise_us, take(&mut script.burst_us));
-        run.noise_us += burst_us;
-        let time_us = (units as f64 * slowness) as u64 + burst_us;
+        let time_us = (units as f64 * slowness) as u64 + take(&mut script.burst_us);
         script.ran_us += if run.block.shard == TEST_SHARD { 0 } else { time_us };
         let ended = run.units_done == run.block.units;
         Ok(Slice {
             time_us,
             asleep_us: script.sleeps_us.pop().unwrap_or(0),
-            noise_us,
+            steps: Some(Steps { count: units, time_us, calm_us: time_us }),
             units_done: run.units_done,
             result: ended.then_some(run.result),
         })

@@ -122,8 +122,7 @@ fn hardware_that_changes_in_mid_execution_still_vouches_after_one_run() {
         bench.script().slowness = slowness;
         let answer = bench.answer(duty(kind, 0, 800_000));
         let (waited_us, Output::Reading(_, reading)) = answer else { panic!("no reading") };
-        let least_us = if slowness < 1.0 { 490_000 } else { 700_000 };
-        assert!((least_us..=900_000).contains(&reading.estimate_us()), "{reading:?}");
+        assert!((700_000..=900_000).contains(&reading.estimate_us()), "{reading:?}");
         assert_eq!((waited_us, bench.script().begun.len()), (0, 1));
     }
 }
@@ -143,10 +142,12 @@ fn a_passing_throttle_is_no_timeout() {
 }
 
 #[test]
-fn time_that_a_later_slice_shows_to_be_noise_is_not_reported() {
-    let mut bench = Bench::with(&[duty(Check, 0, 500_000)]);
-    bench.script().burst_us = 600_000;
-    assert_eq!(rounded(bench.only_reading().estimate_us()), 500_000);
+fn time_that_a_later_slice_shows_to_be_noise_is_not_reported_up_to_a_fifth_of_the_run() {
+    for (burst_us, read_us) in [(120_000, 500_000), (600_000, 880_000)] {
+        let mut bench = Bench::with(&[duty(Check, 0, 500_000)]);
+        bench.script().burst_us = burst_us;
+        assert!(bench.only_reading().estimate_us().abs_diff(read_us) < 1000, "{burst_us}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod harness;
 mod lane;
 mod long_checks;
 mod network;
+mod speeds;
 mod stopwatch;
 mod team;
 mod thread;

@@ -1,7 +1,7 @@
 //! Timing, on the thread's real CPU clock.
 
 use lattice_execution::{
-    CpuShare, Executor, LocalError, Maze, Meter, Slice, Stopwatch, Workload, result_of,
+    CpuShare, Executor, LocalError, Maze, Meter, Slice, Stopwatch, Workload, counted_us, result_of,
     thread_cpu_time,
 };
 use lattice_protocol::{Block, HexBytes};
@@ -28,7 +28,7 @@ fn slices(executor: impl Executor, units: u64, most: usize) -> Vec<Slice> {
 }
 
 fn time_us(slices: &[Slice]) -> u64 {
-    slices.iter().map(|slice| slice.time_us).sum::<u64>() - slices.last().unwrap().noise_us
+    counted_us(slices, CpuShare::FULL)
 }
 
 /// Burns CPU as it is told to, in microseconds.
@@ -135,8 +135,9 @@ fn uneven_units_count_in_full_and_only_what_their_fuel_does_not_explain_is_noise
     let disturbed = |unit| cost(unit) + if unit == 333 { 2800 } else { 0 };
     for fuel in [None, Some(cost as fn(u64) -> u64)] {
         assert!(time_us(&slices(Burner { unit_us: cost, fuel, ..IDLE }, 400, 99)) >= 12_900);
-        let last = slices(Burner { unit_us: disturbed, fuel, ..IDLE }, 400, 99).pop().unwrap();
-        assert_eq!(last.noise_us >= 2000, fuel.is_some(), "{last:?}");
+        let slices = slices(Burner { unit_us: disturbed, fuel, ..IDLE }, 400, 99);
+        let noise_us = slices.iter().map(|slice| slice.time_us).sum::<u64>() - time_us(&slices);
+        assert_eq!(noise_us >= 2000, fuel.is_some(), "{slices:?}");
     }
 }
 
@@ -146,20 +147,6 @@ fn underpriced_units_cannot_bring_an_overlong_block_down_to_overrun() {
     let slices = slices(Burner { unit_us, fuel: Some(|_| 1), ..IDLE }, 400, 999);
     // Overlong is 4/3 of `overrun`.
     assert!(time_us(&slices) >= 31_500, "40 ms: {slices:?}");
-}
-
-#[test]
-fn slices_that_other_lanes_slow_are_not_taken_for_noise_too() {
-    let unit_us = |unit| if unit < 400 { 50 } else { 150 };
-    let burner = Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None };
-    let mut stopwatch = Stopwatch::new(burner, CpuShare::FULL);
-    let (mut run, mut slice) = (stopwatch.begin(&block(800)).unwrap(), Slice::default());
-    while slice.result.is_none() {
-        stopwatch.expect_crowding(if slice.units_done < 400 { 1.0 } else { 3.0 });
-        slice = stopwatch.run(&mut run, 2000).unwrap();
-    }
-    // Taken for noise, they would be 40 ms.
-    assert!(slice.noise_us < 15_000, "{slice:?}");
 }
 
 /// Its units cost nothing, and it notes the most that one call asked for.

@@ -3,7 +3,9 @@ use crate::{
     plan::Plan,
     scenario::{Scenario, WorkloadName},
 };
-use lattice_execution::{Chain, Maze, Meter, Stopwatch, Workload, thread_cpu_time};
+use lattice_execution::{
+    Chain, Maze, Meter, Slice, Stopwatch, Workload, counted_us, thread_cpu_time,
+};
 use std::cell::Cell;
 
 const SALT: HexBytes<32> = HexBytes([3; 32]);
@@ -87,18 +89,16 @@ fn seconds_of_a_block<L: Load>(share: CpuShare) -> [f64; 3] {
     let units = L::units_for(2 * steps_per_s, &SALT);
     let mut stopwatch = Stopwatch::new(machine, share);
     let block = Block { shard: 1, slot: 0, units, salt: SALT, result: SALT };
-    let (mut run, mut time_us, start) = (stopwatch.begin(&block).unwrap(), 0, thread_cpu_time());
-    let noise_us = loop {
+    let (mut run, start) = (stopwatch.begin(&block).unwrap(), thread_cpu_time());
+    let mut slices = Vec::<Slice>::new();
+    while slices.last().is_none_or(|slice| slice.result.is_none()) {
         COLD_STEPS.set(2 * L::PROBE_STEPS);
-        let slice = stopwatch.run(&mut run, 200_000).unwrap();
-        time_us += slice.time_us;
-        if slice.result.is_some() {
-            break slice.noise_us;
-        }
-    };
+        slices.push(stopwatch.run(&mut run, 200_000).unwrap());
+    }
     let burned = share.lane_time(thread_cpu_time() - start);
     let ratio = f64::from(stopwatch.probe()) / f64::from(reference_ns);
-    [(time_us - noise_us) as f64 / 1e6 / ratio, time_us as f64 / 1e6, burned.as_secs_f64()]
+    let time_us: u64 = slices.iter().map(|slice| slice.time_us).sum();
+    [counted_us(&slices, share) as f64 / 1e6 / ratio, time_us as f64 / 1e6, burned.as_secs_f64()]
 }
 
 fn a_block_takes_its_planned_time<L: Load>() {
