@@ -54,6 +54,10 @@ class VectorsOfProtocol4(Vectors):
     file = "vectors-v4.json"
 
 
+class VectorsOfProtocol5(Vectors):
+    file = "vectors-v5.json"
+
+
 class VectorsOfLaterEras(unittest.TestCase):
     def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
         vectors = json.loads((ROOT / "docs/vectors.json").read_text())

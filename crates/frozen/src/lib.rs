@@ -1,10 +1,11 @@
-//! The ledgers of protocols 1 to 4, as releases 0.1.0 to 0.4.0 ran them. **What they compute may
+//! The ledgers of protocols 1 to 5, as releases 0.1.0 to 0.5.0 ran them. **What they compute may
 //! not change**, faults included: a quorum has signed it, down to the encoding of their state.
 //!
 //! A [`FrozenLedger`] replays the old heights that a journal or a peer still holds, and leaves an
-//! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs fix
-//! for good, and `Log2`. The numbers in comments (B1, D2, ...) are those of each release's docs.
-//! What two protocols had in common is in the modules beside `v1` to `v4`.
+//! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs and
+//! signed statements fix for good, and `Log2`.
+//! The numbers in comments (B1, D2, ...) are those of each release's docs.
+//! What two protocols had in common is in the modules beside `v1` to `v5`.
 
 mod calibration;
 mod governance;
@@ -19,17 +20,19 @@ mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod v5;
 mod verdict;
 mod wire;
 
 pub use v1::follows_from_reports as follows_protocol_1;
 pub use v2::bequest as protocol_2;
 pub use v3::{roster::BenchCause, sanctions::benchings};
-pub use v4::{Ledger as Inheritance, inheritance};
+pub use v5::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 
 use lattice_protocol::{
-    BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Verdict, merkle::Frontier,
+    BlockReading, BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Verdict, Work,
+    merkle::Frontier,
 };
 use v2::{alarms::AlarmRecord, bequest::Bequest};
 use wire::Body;
@@ -46,11 +49,14 @@ enum Protocol {
     Second(Box<v2::Ledger>),
     Third(Box<v3::Ledger>),
     Fourth(Box<v4::Ledger>),
+    Fifth(Box<v5::Ledger>),
 }
 
 /// What one height did.
 #[derive(Debug, Default)]
 pub struct Replayed {
+    /// The readings that became votes, from protocol 5 on.
+    pub read: Vec<BlockReading>,
     pub counted: Vec<(BlockRef, Evidence)>,
     /// Disputes that opened.
     pub opened: Vec<BlockRef>,
@@ -61,12 +67,16 @@ pub struct Replayed {
 impl FrozenLedger {
     /// `None` unless the network began with an earlier protocol.
     pub fn genesis(genesis: &Genesis) -> Option<Self> {
-        let Genesis { version, rules, reference_probe_ns, .. } = genesis;
+        let Genesis { version, rules, reference_probe_ns, stakes, .. } = genesis;
         Some(Self(match version {
             1 => Protocol::First(v1::Ledger::new(rules).into()),
             2 => Protocol::Second(v2::Ledger::new(rules, *reference_probe_ns).into()),
             3 => Protocol::Third(v3::Ledger::new(rules, *reference_probe_ns).into()),
             4 => Protocol::Fourth(v4::Ledger::new(rules, *reference_probe_ns).into()),
+            5 => {
+                let ledger = v5::Ledger::new(rules).with_reference(*reference_probe_ns);
+                Protocol::Fifth(ledger.with_stakes(stakes).into())
+            }
             _ => return None,
         }))
     }
@@ -78,6 +88,7 @@ impl FrozenLedger {
             2 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Second(old), tree)),
             3 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Third(old), tree)),
             4 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fourth(old), tree)),
+            5 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fifth(old), tree)),
             _ => return None,
         };
         read.ok().map(|(ledger, verdicts)| (Self(ledger), verdicts))
@@ -104,6 +115,12 @@ impl FrozenLedger {
                 let enacted = &ledger.governance.motions.enacted;
                 postcard::to_extend(&(ledger, verdicts), head(stakes, enacted))
             }
+            Protocol::Fifth(ledger) => {
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                let mut head = head(stakes, &ledger.governance.enacted);
+                head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
+                postcard::to_extend(&(ledger, verdicts), head)
+            }
         };
         encoded.expect("a ledger is plain data")
     }
@@ -118,14 +135,17 @@ impl FrozenLedger {
                 let v1::Effects { counted, opened, verdicts, alarms } =
                     ledger.apply(header.time_us, &seed, &entries);
                 let alarms = alarms.iter().map(AlarmRecord::from).collect();
-                (Protocol::First(ledger), Replayed { counted, opened, verdicts, alarms })
+                (
+                    Protocol::First(ledger),
+                    Replayed { read: Vec::new(), counted, opened, verdicts, alarms },
+                )
             }
             (_, 2) => {
                 let Body { seed, entries, petitions } = Body::decode(body)?;
                 let mut ledger = match &self.0 {
                     Protocol::First(ledger) => Box::new(ledger.as_ref().into()),
                     Protocol::Second(ledger) => ledger.clone(),
-                    Protocol::Third(_) | Protocol::Fourth(_) => return None,
+                    _ => return None,
                 };
                 let replayed = v2::Ledger::apply(&mut ledger, header.time_us, &seed, &entries);
                 ledger.govern(header.height, &petitions);
@@ -143,13 +163,28 @@ impl FrozenLedger {
                 let (v3::Body { seed, entries, petitions, skipped }, rest) =
                     v3::Body::decode(body)?;
                 let is_crowded = postcard::from_bytes(rest).ok()?;
-                let (mut ledger, chance) = (self.inheritance(), v3::Chance::new(seed, header.view));
+                let (mut ledger, chance) =
+                    (self.as_protocol_4()?, v3::Chance::new(seed, header.view));
                 let mut replayed = ledger.apply(header.time_us, chance, &entries, &skipped);
                 if is_crowded {
                     ledger.note_crowding(&mut replayed);
                 }
                 ledger.govern(header.height, &petitions);
                 (Protocol::Fourth(ledger.into()), replayed)
+            }
+            (_, 5) => {
+                let (body, mut ledger) = (v5::Body::decode(body)?, self.inheritance());
+                let chance = v3::Chance::new(body.seed, header.view);
+                let mut replayed =
+                    ledger.apply(header.time_us, chance, &body.entries, &body.skipped);
+                if body.is_crowded {
+                    ledger.note_crowding(&mut replayed);
+                }
+                if body.puts_off_changes {
+                    ledger.put_off_changes(header.height);
+                }
+                ledger.govern(header.height, &body.petitions);
+                (Protocol::Fifth(ledger.into()), replayed)
             }
             _ => return None,
         };
@@ -159,24 +194,32 @@ impl FrozenLedger {
     /// The state as the last frozen protocol has it, or would take it over.
     pub fn inheritance(&self) -> Inheritance {
         match &self.0 {
-            Protocol::Fourth(ledger) => ledger.as_ref().clone(),
-            _ => self.as_protocol_3().expect("it is of an earlier protocol").into(),
+            Protocol::Fifth(ledger) => ledger.as_ref().clone(),
+            _ => self.as_protocol_4().expect("it is of an earlier protocol").into(),
         }
     }
 
     /// `None` if it is of a later protocol.
+    fn as_protocol_4(&self) -> Option<v4::Ledger> {
+        match &self.0 {
+            Protocol::Fourth(ledger) => Some(ledger.as_ref().clone()),
+            _ => self.as_protocol_3().map(Into::into),
+        }
+    }
+
+    /// Likewise.
     fn as_protocol_3(&self) -> Option<v3::Ledger> {
         Some(match &self.0 {
             Protocol::First(ledger) => Bequest::from(v2::Ledger::from(ledger.as_ref())).into(),
             Protocol::Second(ledger) => Bequest::from(ledger.as_ref().clone()).into(),
             Protocol::Third(ledger) => ledger.as_ref().clone(),
-            Protocol::Fourth(_) => return None,
+            Protocol::Fourth(_) | Protocol::Fifth(_) => return None,
         })
     }
 }
 
 impl From<Bequest> for Inheritance {
     fn from(old: Bequest) -> Self {
-        v3::Ledger::from(old).into()
+        v4::Ledger::from(v3::Ledger::from(old)).into()
     }
 }

@@ -1,7 +1,7 @@
-//! The verdict rule, R1 to R5, as protocols 2 and 3 had it.
+//! The verdict rule, R1 to R5, as protocols 2 to 5 had it.
 
 use lattice_protocol::{
-    Alarm, Decision, Evidence, Factor, Finding, Role, Rules, Side, ValidatorId,
+    Alarm, Decision, Evidence, Factor, Finding, Reading, Role, Rules, Side, ValidatorId,
 };
 use serde::Serialize;
 
@@ -24,14 +24,7 @@ impl From<&Evidence> for Claim {
 
 impl Claim {
     pub(crate) fn span(&self, rules: &Rules) -> Span {
-        let estimate_us = self.estimate_us.max(rules.floor_us);
-        match self.finding {
-            Finding::Valid => Span { lower_us: estimate_us, upper_us: Some(estimate_us) },
-            Finding::Unfinished => Span { lower_us: estimate_us, upper_us: None },
-            Finding::Timeout | Finding::Invalid => {
-                Span { lower_us: rules.check_limit_us, upper_us: None }
-            }
-        }
+        Span::new(rules, self.finding, self.estimate_us)
     }
 
     /// A checker stops at `overrun`, so its `unfinished` there is a timeout.
@@ -58,6 +51,23 @@ pub struct Span {
     pub lower_us: u64,
     /// `None` is without end.
     pub upper_us: Option<u64>,
+}
+
+impl Span {
+    fn new(rules: &Rules, finding: Finding, estimate_us: u64) -> Self {
+        let estimate_us = estimate_us.max(rules.floor_us);
+        match finding {
+            Finding::Valid => Self { lower_us: estimate_us, upper_us: Some(estimate_us) },
+            Finding::Unfinished => Self { lower_us: estimate_us, upper_us: None },
+            Finding::Timeout | Finding::Invalid => {
+                Self { lower_us: rules.check_limit_us, upper_us: None }
+            }
+        }
+    }
+
+    pub(crate) fn of(rules: &Rules, reading: Reading) -> Self {
+        Self::new(rules, reading.finding, reading.estimate_us())
+    }
 }
 
 /// Whether `higher_us` is strictly beyond `lower_us × factor`.

@@ -1,7 +1,6 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
-use crate::{SECOND_US, sizing, upgrade::recode, vacating::RollCall};
-use lattice_frozen::inheritance as old;
+use crate::{SECOND_US, sizing, vacating::RollCall};
 use lattice_protocol::{
     Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Release, Rules,
     SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
@@ -237,19 +236,6 @@ fn revise(revisions: &mut BTreeMap<ValidatorId, u32>, seat: ValidatorId) {
 }
 
 impl Governance {
-    /// No earlier protocol kept novices, or changed stakes or the number of seats.
-    pub fn inherit(old: &old::Governance, rules: &Rules) -> Self {
-        type Open = (Digest, Arc<Motion>, Signers, u64, Signers);
-        let inherit =
-            |(author, (id, motion, approvals, expires_us, arrived)): (ValidatorId, Open)| {
-                let approved_height = (approvals.count() >= rules.quorum()).then_some(0);
-                (author, OpenMotion { id, motion, approvals, expires_us, arrived, approved_height })
-            };
-        let (authors, open, scheduled, enacted, ticket_seed, owed_change) = recode(old);
-        let open = BTreeMap::into_iter(open).map(inherit).collect();
-        Self { authors, open, scheduled, enacted, ticket_seed, owed_change, ..Self::default() }
-    }
-
     pub fn next_serial(&self, validator: ValidatorId) -> u32 {
         self.authorship(validator).next_serial
     }

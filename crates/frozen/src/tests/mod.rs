@@ -5,6 +5,7 @@ mod conversion;
 mod v1;
 mod v2;
 mod v3;
+mod v5;
 
 use lattice_protocol::{Signature, Signed};
 

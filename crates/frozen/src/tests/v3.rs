@@ -21,7 +21,7 @@ use lattice_protocol::*;
 use std::fmt::Write;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Truth {
+pub enum Truth {
     Good,
     /// A checker objects to it.
     Accused,
@@ -69,7 +69,7 @@ macro_rules! entries_for {
 }
 
 /// A block's slot is the height that logs it.
-fn truth(Block { shard, slot, .. }: Block) -> Truth {
+pub fn truth(Block { shard, slot, .. }: Block) -> Truth {
     match lot(&[shard.into(), slot], 40) {
         _ if slot == 10 => Truth::Ignored,
         _ if slot == 11 => Truth::Borderline,

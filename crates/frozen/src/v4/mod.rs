@@ -11,16 +11,15 @@ mod length;
 mod margins;
 mod orders;
 mod producers;
-mod ratios;
+pub(crate) mod ratios;
 mod roster;
 mod suspicion;
 
-/// The parts of an [`Inheritance`](crate::Inheritance) that today's ledger reads field by field.
-pub mod inheritance {
+/// The parts that protocol 5 reads field by field.
+pub(crate) mod inheritance {
     pub use super::{
         block::{Answer, Dispute, OpenBlock, Phase},
         changing::Governance,
-        ratios::Ratios,
         roster::Validator,
     };
 }

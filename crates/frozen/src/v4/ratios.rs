@@ -251,7 +251,7 @@ impl Ratios {
 /// C5: how far the reference moves in `elapsed_us`. It moves only while the `probes` of two-thirds of all
 /// `validators` lie to one side. Beside a lying third those are half of the honest, so it never
 /// moves away from their median.
-fn reference_step(
+pub(crate) fn reference_step(
     reference: Log2,
     mut probes: Vec<Log2>,
     validators: usize,

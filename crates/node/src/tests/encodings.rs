@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (4, "66ce6219828bc084197984c615d88bf224bf832cebb0314c61b0ecc6040f0502"),
+        (5, "a2c8e256d67bfd0da662cce0b8ca87cf9da17bb16559515631ed590bf7bce898"),
         "once a version is released, another digest needs another version"
     );
 }
