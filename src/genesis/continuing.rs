@@ -4,9 +4,9 @@ use super::load;
 use crate::{files, output::Output, remote::parse_url};
 use anyhow::{Context, ensure};
 use lattice_api::{client::Client, wire::Status};
-use lattice_node::{Node, Wait, anchor_in};
-use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId};
-use lattice_store::{Disk, FolderView, Known, NO_SEAT};
+use lattice_node::{Node, anchor_in};
+use lattice_protocol::{Anchor, Committee, Digest, Genesis};
+use lattice_store::{FolderView, Known, NO_SEAT};
 use serde::Serialize;
 use std::{
     fmt,
@@ -17,8 +17,6 @@ use std::{
 };
 use url::Url;
 
-/// More heights than this wait for finality only if a hold was cut short.
-const USUALLY_UNFINALIZED: u64 = 4;
 const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -92,7 +90,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     );
     let nodes = holdings(&args.ask, &genesis)?;
     let statuses = Vec::from_iter(nodes.iter().filter_map(|it| it.status.as_ref()));
-    let anchor = newest_in(&folder, data, &genesis, have_some_strayed(&statuses))?;
+    let anchor = newest_in(&folder, data, &genesis)?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());
     let kept = Reach { height: last.height, verdicts: last.verdict_count };
     let is_whole = |it: &&Status| it.height >= final_height && it.holds_all_verdicts();
@@ -102,26 +100,9 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     };
     let ahead = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
     let mut doubts = Vec::from_iter(ahead.map(Holding::to_string));
-    let own = folder.label().map(|label| label.validator);
-    let (itself, others): (Vec<_>, Vec<_>) =
-        statuses.iter().partition(|it| Some(it.validator) == own);
-    // Even a witness has, if it voted with the others before they had heard it.
-    doubts.extend(have_some_strayed(&itself).then(|| {
-        "its node has strayed, so its newest batches may replace some that were served".into()
+    doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
+        format!("it knows of a batch in view {view} that it lacks, and that may have been served")
     }));
-    if have_some_strayed(&statuses) || last.height > final_height + USUALLY_UNFINALIZED {
-        doubts.extend(possible_witnesses(&others).map(|validator| {
-            format!(
-                "validator {validator} may hold other batches of these heights, which were served. \
-                 Take the folder of a node that was up until the disks went back"
-            )
-        }));
-        doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
-            format!(
-                "it knows of a batch in view {view} that it lacks, and that may have been served"
-            )
-        }));
-    }
     doubts.extend((missing_verdicts > 0).then(|| {
         format!("it lacks {missing_verdicts} verdicts, and no node that was asked has them all")
     }));
@@ -151,25 +132,9 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-fn have_some_strayed(nodes: &[&Status]) -> bool {
-    nodes.iter().any(|it| it.wait == Some(Wait::Strayed))
-}
-
-/// Those that cannot join. Their status does not tell a witness from one that had lagged, and
-/// then notarized a rival with those that strayed.
-fn possible_witnesses(nodes: &[&Status]) -> impl Iterator<Item = ValidatorId> {
-    let waiting = nodes.iter().filter(|it| matches!(it.wait, Some(Wait::Intact { .. })));
-    waiting.map(|it| it.validator)
-}
-
-fn newest_in(
-    folder: &Arc<FolderView>,
-    data: &Path,
-    genesis: &Committee,
-    have_peers_strayed: bool,
-) -> anyhow::Result<Anchor> {
+fn newest_in(folder: &Arc<FolderView>, data: &Path, genesis: &Committee) -> anyhow::Result<Anchor> {
     let name = data.display();
-    let anchor = anchor_in(genesis, folder.clone(), have_peers_strayed, rand::random());
+    let anchor = anchor_in(genesis, folder.clone(), rand::random());
     anchor.with_context(|| format!("cannot go on from {name}"))?.with_context(|| {
         format!(
             "{name} holds no final height. If no folder does, there is nothing to continue: make a \

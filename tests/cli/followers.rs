@@ -187,8 +187,7 @@ async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
             );
         }
     }
-    let has_stopped =
-        |wait| matches!(wait, Wait::Strayed | Wait::Intact { .. } | Wait::History { .. });
+    let has_stopped = |wait| matches!(wait, Wait::Intact { .. } | Wait::History { .. });
     homes.until(0, async |api| Some(has_stopped(api.status().await.ok()?.wait?))).await;
     assert!(homes.client(NEAR).verdict(0, 2).await.unwrap().is_some());
 }

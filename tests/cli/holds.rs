@@ -65,10 +65,13 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
     homes.folder.says(lossy, 2, "--accept-loss");
     homes.folder.run(&format!("{lossy} --accept-loss"), 0);
     homes.start(3);
-    homes.until(0, async |api| Some(api.status().await.ok()?.wait == Some(Wait::Strayed))).await;
-    assert!(homes.client(0).verdict(0, 2).await.is_err(), "neither found nor denied");
-    let from_a_stray = format!("{continued} --data 0/data --ask {}", homes.address(0));
-    homes.folder.says(&from_a_stray, 2, "its node has strayed");
+    await_wait_for_intact(&homes, 0).await;
+    let answer = homes.client(0).verdict(0, 2).await;
+    assert!(!matches!(answer, Ok(None)), "it denies a verdict that was served");
+    // It drops its draft and fetches the witness's batches, so its folder is as good.
+    homes.until(0, async |api| Some(api.status().await.ok()?.verdict_count == 2)).await;
+    let restored = "genesis --continue genesis.json --data 0/data --out restored.json --ask";
+    homes.folder.says(&format!("{restored} {}", homes.address(0)), 0, "with 2 verdicts");
 
     let asking = format!("--ask {} {}", homes.address(0), homes.address(3));
     homes.kill(2);
@@ -179,10 +182,10 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
     await_wait_for_intact(&homes, 3).await;
     let all = [0, 1, 2, 3].map(|node| homes.address(node).to_string()).join(" ");
     let continued = format!("genesis --continue genesis.json --out next.json --ask {all}");
-    homes.folder.says(&format!("{continued} --data 0/data"), 2, "validator 3 may hold");
+    homes.folder.says(&format!("{continued} --data 0/data"), 2, "that it lacks");
     homes.folder.says(&format!("{continued} --data 3/data"), 0, "with 2 verdicts;");
 
-    // The witness loses its folder, and a stray is wiped, so that it looks like another witness.
+    // The witness loses its folder, and a restored node is wiped, so that it looks like another witness.
     [2, 3].into_iter().for_each(|node| homes.kill(node));
     homes.shell("mv 3/data kept; rm -r 2/data 2/*.signed*");
     [2, 3].into_iter().for_each(|node| homes.start(node));
@@ -190,9 +193,7 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
         await_wait_for_intact(&homes, node).await;
     }
     let unsure = format!("genesis --continue genesis.json --out unsure --data 3/data --ask {all}");
-    for doubt in ["validator 2 may hold", "that it lacks"] {
-        homes.folder.says(&unsure, 2, doubt);
-    }
+    homes.folder.says(&unsure, 2, "that it lacks");
 
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("rm -r 3/data; mv kept 3/data");

@@ -37,12 +37,40 @@ pub struct Drive {
     mirrored: Arc<Mutex<Option<usize>>>,
     /// The power goes in the next write to the signing record.
     is_record_doomed: Arc<AtomicBool>,
+    snapshot: Arc<Mutex<Snapshot>>,
+}
+
+#[derive(Debug, Default)]
+struct Snapshot {
+    syncs_to_come: u64,
+    taken: Option<Drive>,
 }
 
 impl Drive {
     /// As a backup or a killed process leaves it.
     pub fn copy(&self) -> Self {
         self.with_folder(self.folder.copy())
+    }
+
+    /// Two syncs can lie in one step of a process.
+    pub fn copy_at_sync(&self, nth: u64) {
+        self.snapshot().syncs_to_come = nth;
+    }
+
+    pub fn take_snapshot(&self) -> Option<Self> {
+        self.snapshot().taken.take()
+    }
+
+    fn snapshot(&self) -> MutexGuard<'_, Snapshot> {
+        self.snapshot.lock().expect("no holder panics")
+    }
+
+    fn count_sync(&self) {
+        let mut snapshot = self.snapshot();
+        if snapshot.syncs_to_come == 1 {
+            snapshot.taken = Some(self.copy());
+        }
+        snapshot.syncs_to_come = snapshot.syncs_to_come.saturating_sub(1);
     }
 
     /// As `tar` or `rsync` brings it back.
@@ -110,6 +138,7 @@ impl Drive {
     /// A sync blocks the node's thread, so the process's clock jumps and nothing else happens.
     /// `file` is `None` for the signing record.
     fn block(&self, file: Option<DataFile>) {
+        self.count_sync();
         let mut slowness = self.slowness();
         let time = slowness.each_sync.min(slowness.left);
         slowness.left -= time;

@@ -209,7 +209,12 @@ impl Machine {
     }
 
     pub fn anchor(&self, salt: [u8; 32]) -> Result<Option<Anchor>, NodeError> {
-        lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), false, salt)
+        lattice_node::anchor_in(&self.keys.committee, Arc::new(self.drive.clone()), salt)
+    }
+
+    pub fn lacks_a_batch(&self, anchor: &Anchor) -> Result<bool, NodeError> {
+        let folder = Arc::new(self.drive.clone());
+        Ok(lattice_node::Node::batch_lacking(&self.keys.committee, folder, anchor)?.is_some())
     }
 
     /// Not while its folder names no seat for its key.
@@ -394,6 +399,9 @@ impl Machine {
         }
         process.run_for(time);
         step.ran = true;
+        if let Some(snapshot) = self.drive.take_snapshot() {
+            self.backup = (snapshot, self.keys.clone());
+        }
         // Here, since it may crash in the very step in which it takes a snapshot.
         self.has_skipped |= process.handle.stats().snapshots_installed > 0;
         step.send(address, process.take_sent());

@@ -21,7 +21,6 @@ use crate::{
     witness::Deed,
 };
 use anyhow::{Context, Result, ensure};
-use lattice_node::Wait;
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
@@ -82,6 +81,8 @@ pub struct Summary {
     pub snapshots_installed: u64,
     pub disks_tested: u64,
     pub liars_shunned: u64,
+    /// One for each hold, and one more whenever a draft was dropped.
+    pub bases_of_drafts: u64,
     pub longest_term_ms: u64,
     /// The most heights that one finalization made final.
     pub longest_leap: u64,
@@ -210,18 +211,15 @@ impl<'a> World<'a> {
         self.clients.finish(self.plan.traffic.lasts, &self.plan.last_blocks, self.now);
         if !self.await_recovery(false)? {
             self.recall()?;
-            // The last copy of a verdict can rot too.
-            let holds = |&machine: &usize| {
-                !self.machines[machine].verdicts_have_rotted
-                    && !self.readers[machine].has_holes
-                    && self
-                        .conduct
-                        .holds_history((self.plan, &self.history.eras), machine as ValidatorId)
-            };
-            let is_held = self.healed.iter().any(holds);
-            let outcome =
+            let is_held = self.is_newest_held(VoteKind::Notarize);
+            let mut outcome =
                 if is_held { self.help_if_too_few_are_intact()? } else { Outcome::Waited };
-            let has_recovered = self.await_recovery(is_held)?;
+            let mut has_recovered = self.await_recovery(is_held)?;
+            // Nodes may wait for a batch that was never final. Giving that up costs no verdict.
+            if !has_recovered && self.is_newest_held(VoteKind::Finalize) {
+                self.give_up(&self.kept_up.clone())?;
+                (outcome, has_recovered) = (Outcome::Continued, self.await_recovery(true)?);
+            }
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
         self.await_first_handover()?;
@@ -241,10 +239,21 @@ impl<'a> World<'a> {
             verdicts: verdicts.len() as u64,
             disputes: verdicts.iter().filter(|verdict| verdict.disputed).count() as u64,
             rejections: verdicts.iter().filter(|verdict| verdict.reason.is_some()).count() as u64,
+            bases_of_drafts: self.conduct.bases_of_drafts.len() as u64,
             liars_shunned: self.conduct.liars_shunned,
             longest_term_ms: self.history.longest_term_us() / 1000,
             longest_leap: self.history.longest_leap(),
             ..self.summary
+        })
+    }
+
+    fn is_newest_held(&self, kind: VoteKind) -> bool {
+        let run = (self.plan, &self.history.eras);
+        // The last copy of a verdict can rot too.
+        self.healed.iter().any(|&machine| {
+            !self.machines[machine].verdicts_have_rotted
+                && !self.readers[machine].has_holes
+                && self.conduct.holds_newest(kind, run, machine as ValidatorId)
         })
     }
 
@@ -300,6 +309,7 @@ impl<'a> World<'a> {
             Fault::Hunt { .. } => self.hunt = Some(fault.clone()),
             Fault::Crash(machine, crash) => self.machines[machine].doom(crash, now),
             Fault::Backup(machine) => self.machines[machine].back_up(),
+            Fault::BackupAtSync(machine, nth) => self.machines[machine].drive.copy_at_sync(nth),
             Fault::RestartSuccessor(machine) => self.machines[machine].restart_successor(),
         }
         Ok(())
@@ -450,13 +460,13 @@ impl<'a> World<'a> {
         }
         for deed in step.deeds {
             tracing::debug!(?deed);
-            // Past the limit, a rival's certificates unlock a stray, and its tickets look forged.
-            let is_stray = |it: usize| self.machines[it].keys.branch != self.keys.branch;
-            let shuns_stray = matches!(deed, Deed::Shunned(peer, _) if is_stray(peer.into()));
-            let is_excused = self.history.is_contested && (is_stray(index) || shuns_stray);
-            self.conduct
-                .note((plan, &self.load, &self.history.eras), index, deed, now)
-                .or_else(|breach| if is_excused { Ok(()) } else { Err(breach) })?;
+            // Past the limit, two histories share an id, and each one's tickets look forged in the other.
+            let branch = |it: usize| self.machines[it].keys.branch;
+            let shuns_rival =
+                matches!(deed, Deed::Shunned(peer, _) if branch(peer.into()) != branch(index));
+            if !(self.history.is_contested && shuns_rival) {
+                self.conduct.note((plan, &self.load, &self.history.eras), index, deed, now)?;
+            }
         }
         if let Some(aftermath) = step.crashed {
             self.note_crash(index, aftermath);
@@ -476,9 +486,6 @@ impl<'a> World<'a> {
         reader.has_holes = process.handle.archive().missing() > 0;
         if process.handle.is_ready() && !reader.has_holes {
             self.losses.caught_up(index);
-            self.conduct.caught_up(index);
-        } else if process.handle.wait() == Some(Wait::Strayed) {
-            self.conduct.strayed(index);
         }
         for (entry, standing) in process.receipts.try_iter() {
             self.clients.hear(entry, standing)?;

@@ -27,8 +27,8 @@ pub enum Record {
     Signed(Entry),
     /// Peers' notes to themselves, kept for them.
     Marks(Vec<(ValidatorId, Mark)>),
-    /// What this validator did while it held finality back.
-    Hold(HoldNote),
+    /// Only release 0.5.0 wrote this.
+    ReleasedHold(HoldNote),
     /// As `CertifiedBallot`, but signed under this id, after history was given up.
     Continued(Digest, CertifiedBallot),
 }

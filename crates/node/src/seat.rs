@@ -6,7 +6,7 @@ use crate::{
     histories::certificates_in,
     reception::Newcomer,
     record::Record,
-    storage::{begin_record, lock_in},
+    storage::{begin_record, record_in},
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
@@ -93,7 +93,8 @@ pub async fn find_seat(
         && let Some(seat) = recalled_seat(genesis, &*disk, &signing)
     {
         let mut certificates = certificates_in(genesis, disk.clone()).unwrap_or_default();
-        certificates.extend(lock_in(signing.clone(), genesis.history(), seat));
+        let record = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
+        certificates.extend(record.proofs().cloned());
         courier.show_lock(&certificates, seat, || vec![secret.clone()]);
     }
     let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));

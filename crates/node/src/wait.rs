@@ -27,8 +27,6 @@ pub enum Wait {
     Handovers { known: u64, reached: u64 },
     /// Two-thirds have restarted together. The node works, but holds finality back for so long.
     Hold { seconds_left: u64 },
-    /// In such a hold a peer showed it a vote that its disk had lost.
-    Strayed,
 }
 
 impl Wait {
@@ -76,12 +74,6 @@ impl fmt::Display for Wait {
                 "holding finality back for {seconds_left} s more, since two-thirds of the \
                  validators have restarted and one that is late may know better. Blocks are being \
                  checked meanwhile, and there is nothing to do"
-            ),
-            Self::Strayed => write!(
-                f,
-                "this node's disk has gone back in time, and it has voted for batches that may \
-                 replace verdicts. It waits for two-thirds to go on without it. If they cannot, see \
-                 `lattice genesis --help` on --continue"
             ),
             Self::Key { era } => write!(
                 f,

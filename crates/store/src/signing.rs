@@ -24,7 +24,8 @@ use std::{fmt, io, sync::Arc};
 /// The most that a drive is taken to tear at once.
 pub const SIGNING_BLOCK: usize = 4096;
 const COPIES: usize = 3;
-/// A copy fills the first sector of its block. Up to release 0.4.0 both lay in the first block.
+/// A copy fills the first sector of its block, or all of it if it needs more, as in a hold. Up to
+/// release 0.4.0 both lay in the first block.
 const SECTOR: usize = 512;
 const CHECKSUM: usize = 4;
 
@@ -142,7 +143,8 @@ struct Saved {
 
 impl Saved {
     fn parse(bytes: &[u8]) -> Result<Self, Found> {
-        let newest = bytes.chunks(SECTOR).filter_map(Self::from_sector).max_by_key(|it| it.saves);
+        let places = bytes.chunks(SECTOR).chain(bytes.chunks(SIGNING_BLOCK));
+        let newest = places.filter_map(Self::from_place).max_by_key(|it| it.saves);
         let is_blank = bytes.iter().all(|&byte| byte == 0);
         newest.ok_or(if is_blank { Found::Nothing } else { Found::Damage })
     }
@@ -177,14 +179,15 @@ impl Saved {
 
     fn to_block(&self) -> [u8; SIGNING_BLOCK] {
         let mut block = [0; SIGNING_BLOCK];
-        let (checksum, payload) = block[..SECTOR].split_at_mut(CHECKSUM);
-        postcard::to_slice(self, payload).expect("the largest certificate fits a sector");
+        let used = postcard::to_slice(self, &mut block[CHECKSUM..]).expect("a record fits a block");
+        let place = if CHECKSUM + used.len() <= SECTOR { SECTOR } else { SIGNING_BLOCK };
+        let (checksum, payload) = block[..place].split_at_mut(CHECKSUM);
         checksum.copy_from_slice(&crc32fast::hash(payload).to_be_bytes());
         block
     }
 
-    fn from_sector(sector: &[u8]) -> Option<Self> {
-        let (checksum, payload) = sector.split_first_chunk()?;
+    fn from_place(place: &[u8]) -> Option<Self> {
+        let (checksum, payload) = place.split_first_chunk()?;
         (*checksum == crc32fast::hash(payload).to_be_bytes())
             .then(|| postcard::from_bytes(payload).ok())?
     }
@@ -213,6 +216,8 @@ pub struct SigningStore {
 }
 
 impl SigningStore {
+    pub const MOST_BYTES: usize = 4000;
+
     /// Refuses another signer's record. One that is empty binds no other network.
     pub fn open(
         disk: Arc<dyn SigningDisk>,
@@ -243,7 +248,7 @@ impl SigningStore {
         Ok((Self { disk, latest, places }, found))
     }
 
-    /// `record` has at most 450 bytes. It is next found as [`Found::Record`], unless it is copied.
+    /// `record` has at most [`Self::MOST_BYTES`]. It is next found as [`Found::Record`], unless it is copied.
     pub fn save(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
         match self.disk.does_id_last() {
             true => self.save_as(record, Origin::File(self.disk.id())),
@@ -302,6 +307,25 @@ mod tests {
             assert_eq!(found(&damaged, 3).unwrap(), Found::Damage);
         }
         assert!(matches!(found(&new, 4), Err(StoreError::OtherSigner { validator: 3, .. })));
+    }
+
+    #[test]
+    fn a_long_record_is_read_whole_unless_every_copy_is_damaged_in_some_sector() {
+        let disk = Arc::new(MemorySigningDisk::default());
+        let mut store = SigningStore::open(disk.clone(), &Digest::default(), 3).unwrap().0;
+        store.latest.saves = u64::MAX / 2;
+        for len in (440..480).chain([4000, 1, 4000]) {
+            store.save(vec![7; len]).unwrap();
+            assert_eq!(found(&disk.read().unwrap(), 3).unwrap(), Found::Record(vec![7; len]));
+        }
+        for at in (9..SIGNING_BLOCK).step_by(SECTOR) {
+            let mut damaged = disk.read().unwrap();
+            for copy in 0..COPIES {
+                assert_eq!(found(&damaged, 3).unwrap(), Found::Record(vec![7; 4000]));
+                damaged[copy * SIGNING_BLOCK + at] ^= 1;
+            }
+            assert_eq!(found(&damaged, 3).unwrap(), Found::Damage);
+        }
     }
 
     #[test]

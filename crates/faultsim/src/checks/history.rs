@@ -116,11 +116,6 @@ impl History {
         self.checked.values().next_back().cloned()
     }
 
-    /// Of the newest final header.
-    pub fn view(&self) -> u64 {
-        self.headers.last_key_value().map_or(0, |(_, header)| header.view)
-    }
-
     /// The most log time from the first to the last height of one leader's term.
     pub fn longest_term_us(&self) -> u64 {
         let headers: Vec<_> = self.headers.values().collect();

@@ -141,10 +141,6 @@ impl Losses {
         self.claimed.caught_up(machine);
     }
 
-    pub fn has_gone_back(&self, machine: usize) -> bool {
-        self.planned.forgetful.contains(&machine)
-    }
-
     /// Whether its operator can truly say so.
     pub fn has_all_its_votes(&self, machine: usize) -> bool {
         !self.claimed.lacking.contains(&machine)

@@ -111,7 +111,7 @@ impl Liar {
             0 => ordering::Message::Vote(self.signer.vote(Ballot::nullify(view))),
             1 => ordering::Message::Prod { kind, view },
             2 => ordering::Message::WantProposal { view },
-            3 => ordering::Message::Ask { nonce: other, progress },
+            3 => ordering::Message::Ask { nonce: other, progress, withdraws: true },
             4 => ordering::Message::Answer {
                 nonce: other,
                 progress,

@@ -3,6 +3,7 @@
 mod distortion;
 mod double_signing;
 mod relaying;
+mod spoiling;
 mod stalling;
 
 use crate::{Millis, Rng, keys::Keys};
@@ -12,6 +13,7 @@ use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
 use lattice_protocol::{Entry, Finding, Seats, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
+use spoiling::Spoiler;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 
@@ -66,6 +68,9 @@ pub enum Trick {
     Misrelay,
     /// Signs pieces that do not fit together.
     Miscode,
+    /// Keeps its notarizations to itself, and shows one late in a hold, so that the draft is dropped.
+    /// It also takes back its word then, and turns its notarize votes into draft votes.
+    Spoil,
 }
 
 impl Trick {
@@ -120,6 +125,7 @@ pub struct Liar {
     heard: Vec<Message>,
     flooded: Option<Instant>,
     double_signer: DoubleSigner,
+    spoiler: Spoiler,
     /// Leaves with the node's next message.
     waiting: Sends,
     /// The same, once its time has come.
@@ -140,6 +146,7 @@ impl Liar {
             heard,
             flooded: None,
             double_signer,
+            spoiler: Spoiler::default(),
             waiting,
             hoarded,
         }
@@ -182,6 +189,7 @@ impl Liar {
             ) => return vec![(self.some_of(to), message)],
             (Trick::Misrelay, message) => return self.misrelay(to, message),
             (Trick::Miscode, message) => self.miscode(message),
+            (Trick::Spoil, message) => return self.spoil(to, message),
             (Trick::Hoard, message) => return self.hoard(to, message),
             (Trick::Squat, Message::Ordering(Proposal { .. } | Piece(_))) => return Vec::new(),
             (Trick::Resend, message) => return self.resend(to, message),
@@ -230,6 +238,9 @@ impl Tap for Liar {
             if self.plays(Trick::Backslide) { stalling::blinker(message)? } else { message };
         if self.plays(Trick::DoubleSign) || self.plays(Trick::Backslide) {
             self.overhear(from, &message);
+        }
+        if self.plays(Trick::Spoil) {
+            self.spoiler.overhear(&message);
         }
         if self.heard.len() == REMEMBERED {
             self.heard.swap_remove(self.rng.random_range(0..REMEMBERED));

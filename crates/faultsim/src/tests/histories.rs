@@ -2,6 +2,8 @@
 
 mod given_up;
 mod rivals;
+mod rollbacks;
+mod spoilers;
 mod thirds;
 mod witnesses;
 

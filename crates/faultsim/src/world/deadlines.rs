@@ -26,8 +26,7 @@ impl World<'_> {
                 self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
             };
             let serving = self.healed.iter().filter(serves).count();
-            let is_up =
-                self.losses.is_quorum_up(&self.healed, serving) && !self.has_a_rival_drawn_level();
+            let is_up = self.losses.is_quorum_up(&self.healed, serving);
             // Once they are owed they stay so, whichever seats go to new operators.
             if is_owed || debt.has_begun() || is_up {
                 if !debt.has_begun() {

@@ -12,7 +12,7 @@ use crate::{
 use anyhow::{Result, ensure};
 use lattice_protocol::{Anchor, Header};
 use rand::RngExt;
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 impl World<'_> {
     /// The operators of these machines go on from the newest final height that any of them holds,
@@ -83,15 +83,21 @@ impl World<'_> {
         under_other_ids.try_for_each(|old| self.history.check_refuses(old))
     }
 
-    /// With its holder. A later history goes before a longer one. Operators see only final heights.
+    /// With its holder. A later history goes before a longer one. Operators see only final heights, and
+    /// whether the command finds a batch lacking. Among equals they take the worst.
     fn newest_anchor(&mut self, machines: &[usize]) -> Result<Option<(usize, Anchor)>> {
-        let (salt, mut anchors) = (self.rng.random(), Vec::new());
+        let (salt, mut ranked) = (self.rng.random(), Vec::new());
         for &index in machines {
-            anchors.extend(self.machines[index].anchor(salt)?.map(|anchor| (index, anchor)));
+            let machine = &self.machines[index];
+            let Some(anchor) = machine.anchor(salt)? else { continue };
+            let seen =
+                (machine.keys.branch, anchor.header.height, !machine.lacks_a_batch(&anchor)?);
+            ranked.push((
+                (seen, Reverse((anchor.last_header().verdict_count, index))),
+                (index, anchor),
+            ));
         }
-        let rank =
-            |(it, anchor): &(usize, Anchor)| (self.machines[*it].keys.branch, anchor.header.height);
-        Ok(anchors.into_iter().max_by_key(rank))
+        Ok(ranked.into_iter().max_by_key(|&(rank, _)| rank).map(|(_, best)| best))
     }
 
     /// `keys` still name the branch that it comes from.

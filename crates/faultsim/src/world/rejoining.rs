@@ -1,13 +1,8 @@
 //! What operators do when a network waits for nodes that are intact, as `docs/recovery.md` says.
 
 use super::{Outcome, World};
-use crate::{
-    Millis,
-    keys::fault_budget,
-    plan::{quorum_in, spare_in},
-};
+use crate::{Millis, plan::spare_in};
 use anyhow::Result;
-use lattice_node::Wait;
 
 /// For nodes that have been started to compare their histories.
 const WATCHED_FOR: Millis = 15_000;
@@ -31,13 +26,13 @@ impl World<'_> {
     /// Some honest machine holds all history. They do nothing if the network must go on without them.
     pub(super) fn help_if_too_few_are_intact(&mut self) -> Result<Outcome> {
         let serving = self.healed.iter().filter(|&&index| self.is_ready(index)).count();
-        if !self.losses.needs_trust(&self.healed, serving) && !self.have_too_many_strayed() {
+        if !self.losses.needs_trust(&self.healed, serving) {
             return Ok(Outcome::Waited);
         }
         self.pass(WATCHED_FOR)?;
         let mut whole = self.healed.clone();
         whole.retain(|&index| self.losses.has_all_its_votes(index));
-        if self.have_too_many_strayed() || whole.len() <= spare_in(&self.set) {
+        if whole.len() <= spare_in(&self.set) {
             // Those who wait for their seats need the new file too.
             self.give_up(&self.kept_up.clone())?;
             return Ok(Outcome::Continued);
@@ -51,24 +46,6 @@ impl World<'_> {
             }
         }
         Ok(Outcome::Trusted)
-    }
-
-    /// Such a node waits for a quorum of the others. Only a disk that the plan put back may say so.
-    fn have_too_many_strayed(&self) -> bool {
-        let has_strayed = |&&index: &&usize| {
-            let wait = self.machines[index].serving().and_then(|process| process.handle.wait());
-            matches!(wait, Some(Wait::Strayed)) && self.losses.has_gone_back(index)
-        };
-        self.healed.len() - self.healed.iter().filter(has_strayed).count() < quorum_in(&self.set)
-            || self.has_a_rival_drawn_level()
-    }
-
-    /// Whether more machines than the fault budget have strayed as far as the newest final view. The
-    /// newest certificate may then be theirs, so the rest must not go on from it (rule H7). Only
-    /// among a multiple of three could they.
-    pub(super) fn has_a_rival_drawn_level(&self) -> bool {
-        self.set.len().is_multiple_of(3)
-            && self.conduct.strays_at(self.history.view()) > fault_budget(self.set.len() as u16)
     }
 
     fn is_ready(&self, index: usize) -> bool {

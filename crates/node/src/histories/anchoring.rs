@@ -2,17 +2,15 @@
 
 use super::{Batches, certificates, read};
 use crate::{Node, NodeError, node::finalization_of, record::Record};
-use lattice_ordering::{Ballot, CertifiedBallot, HoldNote};
+use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Anchor, Committee, Digest, Header, HexBytes, Notarized, VoteKind, era_of};
 use lattice_store::{Archive, Disk, Known};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// The anchor that would go on from a data folder, if it has any final height. It writes nothing.
-/// `have_peers_strayed` if any is known to have notarized from a disk that had gone back.
 pub fn anchor_in(
     genesis: &Committee,
     disk: Arc<dyn Disk>,
-    have_peers_strayed: bool,
     salt: [u8; 32],
 ) -> Result<Option<Anchor>, NodeError> {
     let records = read(genesis, disk.clone())?;
@@ -39,27 +37,27 @@ pub fn anchor_in(
         let mut since = batches.lineage(it.ballot.header).take_while(|(_, it)| **it != header);
         since.all(|(_, earlier)| era_of(earlier.view) == era_of(it.ballot.view))
     };
-    // A witness also fetches what a restored quorum has notarized, in later views than its own batches.
-    let replaces = |later: &Ballot, earlier: &Ballot| {
-        let is_own =
-            |it: &Record| matches!(it, Record::Hold(HoldNote::Voted(vote)) if vote == later);
-        later.view > earlier.view
-            && match batches.switch(earlier, later) {
-                Switch::Harmless => true,
-                Switch::Usual if !have_peers_strayed => true,
-                Switch::Usual | Switch::Suspect => records.iter().any(is_own),
-            }
+    // A witness also fetches what a restored quorum has certified, in later views than its own batches.
+    let newest_after = |base: &CertifiedBallot, kind| {
+        certificates(&records, kind)
+            .filter(|it| follows(it, base) && it.ballot.header != base.ballot.header)
+            .filter(is_of_kept_era)
+            .reduce(
+                |kept, next| {
+                    if batches.may_replace(&next.ballot, &kept.ballot) { next } else { kept }
+                },
+            )
     };
-    let notarized = certificates(&records, VoteKind::Notarize)
-        .filter(|it| follows(it, last) && it.ballot.header != last.ballot.header)
-        .filter(is_of_kept_era)
-        .reduce(|kept, next| if replaces(&next.ballot, &kept.ballot) { next } else { kept })
-        .map(|CertifiedBallot { ballot, certificate }| Notarized {
+    let base = newest_after(last, VoteKind::Notarize);
+    // Others may have made a draft final. The genesis file vouches for it as for a notarization.
+    let notarized = newest_after(base.unwrap_or(last), VoteKind::Draft).or(base).map(
+        |CertifiedBallot { ballot, certificate }| Notarized {
             header: batches.headers[&ballot.header],
             view: ballot.view,
             parent_view: ballot.parent_view,
             certificate: certificate.clone(),
-        });
+        },
+    );
     let (CertifiedBallot { ballot: Ballot { view, parent_view, .. }, certificate }, salt) =
         (last.clone(), HexBytes(salt));
     era_ends.truncate(era_of(view) as usize);
@@ -76,11 +74,11 @@ impl Node {
     ) -> Result<Option<u64>, NodeError> {
         let records = read(genesis, disk)?;
         let batches = Batches::of(&records);
-        let ballots = certificates(&records, VoteKind::Notarize).map(|it| it.ballot);
-        Ok(ballots
-            .filter(|it| it.view > anchor.view && !batches.lead_to(it))
-            .map(|it| it.view)
-            .max())
+        let ballots = |kind| certificates(&records, kind).map(|it| it.ballot);
+        let base = ballots(VoteKind::Notarize).map(|it| it.view).fold(anchor.view, u64::max);
+        let drafts = ballots(VoteKind::Draft).filter(|it| it.parent_view >= base);
+        let known = ballots(VoteKind::Notarize).chain(ballots(VoteKind::Finalize)).chain(drafts);
+        Ok(known.filter(|it| it.view > anchor.view && !batches.lead_to(it)).map(|it| it.view).max())
     }
 
     /// How many final verdicts a data folder has lost, or never fetched. It reads them all.
@@ -91,17 +89,6 @@ impl Node {
     }
 }
 
-/// What it would mean to go on from a later notarized batch, in place of an earlier one.
-enum Switch {
-    /// It has all the verdicts of the earlier one.
-    Harmless,
-    /// It passes over one batch, as a leader does after a failed term. That batch was then never final,
-    /// unless a quorum has forgotten it.
-    Usual,
-    /// It would cost verdicts, and either brings none or passes over more than a failed term leaves.
-    Suspect,
-}
-
 impl Batches {
     /// Those that lead to `tip` and not to `other`, newest first.
     fn only_before(&self, tip: Digest, other: Digest) -> Vec<&Header> {
@@ -109,17 +96,15 @@ impl Batches {
         self.lineage(tip).take_while(|(it, _)| !shared.contains(it)).map(|(_, it)| it).collect()
     }
 
-    fn switch(&self, earlier: &Ballot, later: &Ballot) -> Switch {
+    /// It may if that costs no verdict. Or if it brings verdicts and passes over one batch, as a leader
+    /// does after a failed term. That batch was then never final, unless a quorum has forgotten it.
+    fn may_replace(&self, later: &Ballot, earlier: &Ballot) -> bool {
         let left = self.only_before(earlier.header, later.header);
         let taken = self.only_before(later.header, earlier.header);
         let has_verdicts = |it: &&Header| it.verdict_count > self.headers[&it.parent].verdict_count;
         let reuses_views = taken.iter().any(|it| it.view <= earlier.view);
-        if !left.iter().any(has_verdicts) {
-            Switch::Harmless
-        } else if left.len() == 1 && !reuses_views && taken.iter().any(has_verdicts) {
-            Switch::Usual
-        } else {
-            Switch::Suspect
-        }
+        let follows_failed_term =
+            left.len() == 1 && !reuses_views && taken.iter().any(has_verdicts);
+        later.view > earlier.view && (!left.iter().any(has_verdicts) || follows_failed_term)
     }
 }

@@ -106,7 +106,8 @@ impl Node {
         }
         // A later batch that descends from it has passed the settled one by.
         let descends = |certified: &&CertifiedBallot| {
-            certified.ballot.view > self.chain.settled().header.view
+            certified.ballot.kind.is_binding()
+                && certified.ballot.view > self.chain.settled().header.view
                 && matches!(self.chain.lineage(certified.ballot.header), Lineage::Broken { missing, .. } if missing == digest)
         };
         let rival = self.catch_up.goal().into_iter().chain(self.replica.proofs()).find(descends);

@@ -13,7 +13,7 @@ impl Node {
         }
         let (committee, progress) = (&self.seat.committee, self.replica.progress());
         if let Some((nonce, peers)) = self.clients.inquiry.ask(committee, progress.notarized, now) {
-            self.network.send(peers, Message::Ordering(Ask { nonce, progress }));
+            self.network.send(peers, Message::Ordering(Ask { nonce, progress, withdraws: false }));
         }
         self.conclude_inquiry();
     }

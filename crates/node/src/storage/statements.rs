@@ -26,9 +26,7 @@ pub enum Begun {
 pub enum Incomplete {
     #[error("it holds no vote")]
     Blank,
-    #[error(
-        "it was lost, damaged or reset, or a later vote is known, or over a third of its peers have strayed"
-    )]
+    #[error("it was lost, damaged or reset, or a later vote is known")]
     RolledBack,
 }
 
@@ -104,9 +102,7 @@ pub fn trust_record(
     let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
     let (record, claim) = claims::decode(&found)?;
     match claim {
-        Claim::RolledBack | Claim::Released | Claim::Strayed | Claim::BesideStrays => {
-            Ok(Err(Incomplete::RolledBack))
-        }
+        Claim::RolledBack => Ok(Err(Incomplete::RolledBack)),
         Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
         _ => trust(signing, genesis.history(), me).map(Ok),
     }

@@ -100,10 +100,11 @@ pub fn one_of_each_message() -> Vec<Message> {
         ordering::Message::Prod { kind: VoteKind::Notarize, view: 1 },
         ordering::Message::WantProposal { view: 1 },
         ordering::Message::Mark(ordering::Mark { voted: 1, tag: [2; 16] }),
-        ordering::Message::Ask { nonce: 1, progress },
+        ordering::Message::Ask { nonce: 1, progress, withdraws: true },
         ordering::Message::Proposal { proposal: Box::new(proposal), relay_to: vec![1, 2] },
         ordering::Message::Piece(Box::new(piece)),
         ordering::Message::Vote(vote),
+        ordering::Message::Seconded(vote),
         ordering::Message::Answer {
             nonce: 1,
             progress,

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (5, "a2c8e256d67bfd0da662cce0b8ca87cf9da17bb16559515631ed590bf7bce898"),
+        (5, "7c42bab6c667305f06e132e0f9a9bf16fe353525b6cea0bc5b9743931f1d1666"),
         "once a version is released, another digest needs another version"
     );
 }

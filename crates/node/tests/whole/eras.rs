@@ -164,8 +164,7 @@ async fn a_leavers_folder_has_the_last_height_that_it_shows() {
     assert_eq!(soon(cluster.seek(3, newcomer(0), "new:1")).await.unwrap(), Some(3));
     pass(6).await;
     assert_eq!(leaver.wait(), Some(Wait::Key { era: 1 }));
-    let anchor =
-        lattice_node::anchor_in(&cluster.committee, old.disk.clone(), false, [0; 32]).unwrap();
+    let anchor = lattice_node::anchor_in(&cluster.committee, old.disk.clone(), [0; 32]).unwrap();
     let shown = leaver.settled().finality.as_ref().unwrap().header;
     assert_eq!(anchor.unwrap().header.height, shown.height);
 }
@@ -622,9 +621,14 @@ impl Tap for Gloomy {
 #[tokio::test(start_paused = true)]
 async fn no_leader_can_put_a_change_off_while_heights_become_final() {
     let has_tried = Arc::<Mutex<bool>>::default();
-    for me in 0..4 {
+    // Who leads that height is a matter of lots, and of when the node restarts.
+    for (round, me) in (0..8).flat_map(|round| (0..4).map(move |me| (round, me))) {
+        if round > 0 && *has_tried.lock().unwrap() {
+            break;
+        }
         let mut cluster = Cluster::started(1);
         cluster.produce(1).await;
+        tokio::time::sleep(Duration::from_millis(700 * round)).await;
         cluster.kill(me.into());
         cluster.start(me.into(), Some(Box::new(Gloomy(me, has_tried.clone()))));
         let mover = (me + 1) % 4;
@@ -773,7 +777,7 @@ async fn an_anchor_keeps_a_height_that_only_the_handover_shows_to_be_final() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     let folder = Arc::new(cluster.machines[0].disk.copy());
-    let anchor = lattice_node::anchor_in(&cluster.committee, folder, false, [0; 32]).unwrap();
+    let anchor = lattice_node::anchor_in(&cluster.committee, folder, [0; 32]).unwrap();
     assert_eq!(anchor.unwrap().header, cluster.node(0).succession().last().unwrap().header);
 }
 

@@ -70,7 +70,7 @@ impl Node {
         let mut replica = Replica::new(committee.clone(), seat, record, &[], seed, now);
         replica.tick(now);
         for action in replica.take_actions() {
-            let Action::Send { message: Message::Ask { nonce, progress }, .. } = action else {
+            let Action::Send { message: Message::Ask { nonce, progress, .. }, .. } = action else {
                 continue;
             };
             let peers = (0..committee.rules().validators).filter(|&peer| peer != me);

@@ -1,21 +1,33 @@
 //! How long a starting node listens for peers beyond the first quorum (`docs/recovery.md`, rule S3).
 
-use super::Replica;
-use crate::timers::LISTENED_FOR;
+use super::{Credence, Replica};
+use crate::timers::{AWAY_AFTER, LISTENED_FOR};
+use lattice_protocol::ValidatorId;
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Listening {
     /// From the question that a quorum has answered. Before that its own network may have been down.
     since: Option<Instant>,
-    /// Since when a quorum with their own records has been up, for any witness to find.
-    pub own_quorum_since: Option<Instant>,
+    /// The peers that have their own records.
+    present: BTreeMap<ValidatorId, Presence>,
     pub is_over: bool,
 }
 
+struct Presence {
+    since: Instant,
+    /// One that still listens is asked again and again, so it was away if it answers after this.
+    due: Option<Instant>,
+}
+
 impl Listening {
-    pub fn note_own_quorum(&mut self, is_up: bool, now: Instant) {
-        self.own_quorum_since = is_up.then(|| self.own_quorum_since.unwrap_or(now));
+    pub fn note_answer(&mut self, peer: ValidatorId, credence: Credence, now: Instant) {
+        let stayed = self.present.remove(&peer).filter(|it| it.due.is_none_or(|due| now <= due));
+        if credence.has_own_record() {
+            let due = (credence == Credence::Listening).then_some(now + AWAY_AFTER);
+            self.present.insert(peer, Presence { since: stayed.map_or(now, |it| it.since), due });
+        }
     }
 
     pub fn begin_no_sooner_than(&mut self, asked_at: Instant) {
@@ -27,6 +39,14 @@ impl Replica {
     /// For as long as there is proof that the network is further on. No hold ends meanwhile.
     pub fn listen_anew(&mut self) {
         self.listening = Listening::default();
+    }
+
+    /// Since when a quorum with their own records has been up, for any witness to find.
+    pub(super) fn own_quorum_since(&self) -> Option<Instant> {
+        let mut arrivals = Vec::from_iter(self.listening.present.values().map(|it| it.since));
+        arrivals.sort_unstable();
+        let peers = self.committee.seats().quorum() - usize::from(self.claim.is_own());
+        arrivals.get(peers.checked_sub(1)?).copied()
     }
 
     pub(super) fn stop_listening_if_due(&mut self, now: Instant) {

@@ -9,6 +9,8 @@
 //! quorum with their own records, which have checked theirs against its disk, as it has against theirs.
 
 mod credences;
+#[cfg(test)]
+mod tests;
 
 pub use credences::Credence;
 
@@ -33,18 +35,12 @@ pub enum Claim {
     First,
     /// Its operator has said that it has all this validator's votes.
     Trusted,
-    /// Release 0.4.0 saved this after a reset. It is read as `RolledBack`.
-    Released,
-    /// It was found to be rolled back only after it had notarized in a hold.
-    Strayed,
-    /// Over a third have said that of theirs, so its newest certificates may be a rival's.
-    BesideStrays,
 }
 
 impl Claim {
-    /// Only a finalization that is made without such a node settles what was notarized (rule H4).
-    pub fn awaits_finalization(self) -> bool {
-        matches!(self, Self::Strayed | Self::BesideStrays)
+    /// Whether nothing says that the record lacks a vote.
+    pub(super) fn is_own(self) -> bool {
+        matches!(self, Self::Own | Self::First | Self::Trusted)
     }
 }
 
@@ -72,8 +68,6 @@ pub struct Outlook<'a> {
     pub has_listened: bool,
     /// Whether it knows of any batch of the history in force.
     pub has_begun: bool,
-    /// It remembers no vote in a later view.
-    pub voted: u64,
 }
 
 /// With this node.
@@ -81,40 +75,44 @@ fn is_backed(answers: &Standings, Outlook { seats, has_begun, .. }: Outlook) -> 
     answers.count(|credence| credence.is_backing(has_begun)) + 1 >= seats.quorum()
 }
 
+/// A node in doubt may have cast a finalize vote up to the `forgotten` view, which a leader may still
+/// hold. So it asks again, of peers that are past it and will add none of theirs.
+pub struct SecondRound {
+    forgotten: u64,
+    answers: Standings,
+}
+
 pub enum Rejoin {
-    Asking {
-        answers: Standings,
-        /// A node in doubt may have cast a finalize vote up to this view, which a leader may still
-        /// hold. So it asks again, of peers that are past it and will add none of theirs.
-        forgotten: Option<u64>,
-    },
-    Joined {
-        view: u64,
-    },
+    Asking { answers: Standings, second: Option<SecondRound> },
+    Joined { view: u64 },
 }
 
 impl Rejoin {
     pub fn new() -> Self {
-        Self::Asking { answers: Standings::default(), forgotten: None }
+        Self::Asking { answers: Standings::default(), second: None }
     }
 
     pub fn is_asking(&self, ours: Progress) -> bool {
-        matches!(self, Self::Asking { forgotten, .. } if *forgotten < Some(ours.view))
+        let Self::Asking { second, .. } = self else { return false };
+        second.as_ref().is_none_or(|round| round.forgotten < ours.view)
+    }
+
+    /// Those that count toward the end of the present round.
+    fn round(&self) -> Option<&Standings> {
+        let Self::Asking { answers, second } = self else { return None };
+        Some(second.as_ref().map_or(answers, |round| &round.answers))
     }
 
     pub fn answer_of(&self, peer: ValidatorId) -> Option<Credence> {
-        let Self::Asking { answers, .. } = self else { return None };
-        answers.of(peer)
+        self.round()?.of(peer)
     }
 
     /// Takes a fresh answer, once we have come as far as it claims.
-    pub fn note(&mut self, peer: ValidatorId, credence: Credence, theirs: Progress, claim: Claim) {
-        // Rule H4: only a finalization that is made without this node settles what it notarized.
-        let reached = if claim.awaits_finalization() { theirs.finalized } else { theirs.view };
-        if let Self::Asking { answers, forgotten } = self
-            && Some(reached) > *forgotten
-        {
-            answers.insert(peer, credence);
+    pub fn note(&mut self, peer: ValidatorId, credence: Credence, theirs: Progress) {
+        let Self::Asking { answers, second } = self else { return };
+        answers.insert(peer, credence);
+        if let Some(round) = second.as_mut().filter(|round| theirs.view > round.forgotten) {
+            round.answers.insert(peer, credence);
         }
     }
 
@@ -124,20 +122,13 @@ impl Rejoin {
 
     /// Whether it is in the first round, and too few have answered.
     pub fn lacks_a_quorum(&self, seats: &Seats) -> bool {
-        matches!(self, Self::Asking { answers, forgotten: None } if answers.len() + 1 < seats.quorum())
+        matches!(self, Self::Asking { answers, second: None } if answers.len() + 1 < seats.quorum())
     }
 
     /// Whether every peer that is up has had its say.
     pub fn has_heard_enough(&self, Outlook { seats, has_listened, .. }: Outlook) -> bool {
         let Self::Asking { answers, .. } = self else { return true };
         self.has_heard_all(seats) || (answers.len() + 1 >= seats.quorum() && has_listened)
-    }
-
-    /// Whether those who are up, if they hear of nothing better, will back one another.
-    pub fn has_quorum_of_own_records(&self, claim: Claim, outlook: Outlook) -> bool {
-        let Self::Asking { answers, .. } = self else { return false };
-        let own = usize::from(self.credence(claim, outlook).has_own_record());
-        answers.count(Credence::has_own_record) + own >= outlook.seats.quorum()
     }
 
     /// Tells the answers that must get better before this node can take its next step. While it
@@ -148,14 +139,12 @@ impl Rejoin {
         move |it| has_listened && !if is_backed { it.is_intact() } else { it.is_backing(has_begun) }
     }
 
-    /// This node's own.
+    /// This node's own. A second round does not lessen it: peers may need it to end their first.
     fn credence(&self, claim: Claim, outlook: Outlook) -> Credence {
-        let Self::Asking { answers, forgotten } = self else { return Credence::Sure };
+        let Self::Asking { answers, .. } = self else { return Credence::Sure };
         let (seats, has_heard_enough) = (outlook.seats, self.has_heard_enough(outlook));
         let own = if is_backed(answers, outlook) { Credence::Intact } else { Credence::Own };
         match claim {
-            Claim::Strayed => Credence::Strayed { voted: outlook.voted },
-            _ if forgotten.is_some() => Credence::Doubtful,
             Claim::Trusted if has_heard_enough => Credence::Intact,
             Claim::First if !outlook.has_begun => Credence::First,
             Claim::Own | Claim::First if has_heard_enough => own,
@@ -173,7 +162,8 @@ impl Rejoin {
         claim: Claim,
         outlook: Outlook,
     ) -> Credence {
-        let has_heard = self.answer_of(asker).is_some() && !theirs.is_ahead_of(&outlook.ours);
+        let Self::Asking { answers, .. } = self else { return Credence::Sure };
+        let has_heard = answers.of(asker).is_some() && !theirs.is_ahead_of(&outlook.ours);
         match self.credence(claim, outlook) {
             Credence::Own | Credence::Intact if !has_heard => Credence::Listening,
             credence => credence,
@@ -181,7 +171,7 @@ impl Rejoin {
     }
 
     fn count(&self, own: Credence, outlook: Outlook) -> Option<Answers> {
-        let Self::Asking { answers, .. } = self else { return None };
+        let answers = self.round()?;
         let count = |is_counted: &dyn Fn(Credence) -> bool| {
             answers.count(is_counted) + usize::from(is_counted(own))
         };
@@ -199,7 +189,7 @@ impl Rejoin {
     }
 
     pub fn is_in_first_round(&self) -> bool {
-        matches!(self, Self::Asking { forgotten: None, .. })
+        matches!(self, Self::Asking { second: None, .. })
     }
 
     /// Ends the round of asking if the answers allow, and then returns the last view in which this
@@ -207,7 +197,7 @@ impl Rejoin {
     pub fn end_round(&mut self, claim: Claim, outlook: Outlook) -> Option<u64> {
         let (Outlook { seats, ours, .. }, own) = (outlook, self.credence(claim, outlook));
         let Answers { all, intact } = self.count(own, outlook)?;
-        let Self::Asking { answers, forgotten } = self else { return None };
+        let Self::Asking { second, .. } = self else { return None };
         if all < seats.quorum() || intact <= seats.faulty() {
             return None;
         }
@@ -216,19 +206,18 @@ impl Rejoin {
             // An operator may have run `init` on a wiped machine.
             Claim::First => !outlook.has_begun,
             Claim::Inherited => own != Credence::Doubtful,
-            Claim::Lost | Claim::RolledBack | Claim::Released => false,
-            Claim::Strayed | Claim::BesideStrays => false,
+            Claim::Lost | Claim::RolledBack => false,
         };
-        if knows_its_votes || forgotten.is_some() {
-            let voted = forgotten.unwrap_or(ours.view);
+        if knows_its_votes || second.is_some() {
+            let voted = second.as_ref().map_or(ours.view, |round| round.forgotten);
             *self = Self::Joined { view: ours.view };
             return Some(voted);
         }
         // Rule S5. One who answered has been in every view that was notarized. This node may also have
         // cast a notarize vote in the next term's first view, but a second one there cannot fork the log.
-        *answers = Standings::default();
-        *forgotten = Some(last_view_of_term(ours.view));
-        *forgotten
+        let forgotten = last_view_of_term(ours.view);
+        *second = Some(SecondRound { forgotten, answers: Standings::default() });
+        Some(forgotten)
     }
 
     pub fn joined(&self) -> Option<u64> {

@@ -173,6 +173,6 @@ fn seeds_that_continue_from_a_fetched_handover_lose_nothing_of_it() {
 
 /// Its first start was held, and after a power cut it took its predecessor's vote for a forgotten one.
 #[test]
-fn a_newcomer_that_was_held_at_its_first_start_has_not_strayed() {
+fn a_newcomer_that_was_held_at_its_first_start_is_not_in_doubt() {
     crate::run(&crate::Plan::new(20_002_455)).unwrap_or_else(|error| panic!("{error:#}"));
 }

@@ -102,12 +102,19 @@ fn so_it_does_with_nothing_but_its_lock_even_if_it_comes_late_and_goes_again() {
     }
 }
 
-/// To those who lack one signer's key, its lock is a random point, which anyone could send after a power cut.
+/// To those who lack one signer's key its lock is a random point, but they can check how their era ended.
 #[test]
-#[should_panic(expected = "fork")]
-fn known_issue_a_witness_without_handovers_is_heeded_though_no_one_can_check_its_lock() {
+fn a_witness_without_handovers_is_heeded_though_no_one_can_check_its_lock() {
     let story = after_an_era(Rotate(1, 0)).lose_handovers().restart(&[FOURTH], LostRecord, 0);
     story.go_back().assert_they_wait(1);
+}
+
+#[test]
+fn so_is_one_that_has_only_its_record_and_is_two_eras_ahead() {
+    let story =
+        Story::new().pass(30).back_up(&THREE).change(&[Rotate(1, 0)]).change(&[Rotate(0, 0)]);
+    let story = story.stop(&ALL).pass(1).then(Fault::EmptyBesideRecord(FOURTH));
+    story.restart(&[FOURTH], EmptyFolder, 20).go_back().assert_they_wait(2);
 }
 
 #[test]
@@ -238,11 +245,26 @@ fn a_network_that_is_continued_from_a_witness_keeps_the_batches_that_it_had_only
         let story = story.pass(60).restart(&THREE, Reset, 1000).pass(1);
         story.then(Fault::GiveUp(ALL.into())).pass(60).heal(&ALL).verdicts_given_up
     };
-    let beside_strays = after_a_hold().go_back().restart(&[FOURTH], Kill, 25);
-    assert_eq!(given_up(beside_strays), given_up(after_a_hold()));
+    let beside_a_rival = after_a_hold().go_back().restart(&[FOURTH], Kill, 25);
+    assert_eq!(given_up(beside_a_rival), given_up(after_a_hold()));
 }
 
 #[test]
 fn such_a_witness_stops_them_by_its_record_alone() {
     after_a_hold().go_back().restart(&[FOURTH], EmptyFolder, 5).assert_they_wait(0);
+}
+
+#[test]
+fn so_it_does_from_an_address_that_no_one_knows() {
+    let story = after_a_hold().with_sites().then(Fault::Relocate(FOURTH));
+    story.go_back().restart(&[FOURTH], EmptyFolder, 15).assert_they_wait(0);
+}
+
+/// By then their new drafts have reused its views.
+#[test]
+fn so_it_does_after_they_have_restarted_in_the_hold() {
+    for fate in [Kill, EmptyFolder] {
+        let story = after_a_hold().go_back().restart(&[FOURTH], EmptyFolder, 30).pass(22);
+        story.restart(&[0], Kill, 0).restart(&[1, 2], fate, 0).assert_they_wait(0);
+    }
 }

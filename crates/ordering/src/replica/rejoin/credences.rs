@@ -21,22 +21,19 @@ pub enum Credence {
     Holding { left_ms: u16 },
     /// It has its own record, but has yet to hear the asker, or enough others. So it may understate.
     Listening,
-    /// It has notarized from a disk that had gone back, or with those that had. None of those votes
-    /// was for a later view.
-    Strayed { voted: u64 },
 }
 
 impl Credence {
     /// Whether it is as a power cut, or a first start, leaves a node.
-    pub(super) fn is_backing(self, has_begun: bool) -> bool {
+    pub(in crate::replica) fn is_backing(self, has_begun: bool) -> bool {
         match self {
-            Self::Doubtful | Self::Listening | Self::Strayed { .. } => false,
+            Self::Doubtful | Self::Listening => false,
             Self::First => !has_begun,
             Self::Own | Self::Intact | Self::Holding { .. } | Self::Sure => true,
         }
     }
 
-    pub(super) fn has_own_record(self) -> bool {
+    pub(in crate::replica) fn has_own_record(self) -> bool {
         self == Self::Listening || self.is_backing(true)
     }
 
@@ -52,7 +49,6 @@ impl Credence {
     fn kind(self) -> Self {
         match self {
             Self::Holding { .. } => Self::Holding { left_ms: 0 },
-            Self::Strayed { .. } => Self::Strayed { voted: 0 },
             plain => plain,
         }
     }

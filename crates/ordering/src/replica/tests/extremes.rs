@@ -12,7 +12,7 @@ fn no_number_in_a_message_overflows_or_moves_the_view() {
     let mut network = Network::joined(<_>::default());
     let [best, liar, _] = network.tickets(1);
     let (progress, liar) = (network.replica.progress(), liar.holder);
-    let ask = Message::Ask { nonce: 0, progress };
+    let ask = Message::Ask { nonce: 0, progress, withdraws: true };
     let answer = network.receive(liar, ask.clone()).into_iter().find_map(|action| match action {
         Action::Send { message, .. } => Some(message),
         _ => None,

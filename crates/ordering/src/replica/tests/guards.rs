@@ -191,7 +191,7 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
             1 => Message::Ticket(network.tickets(view)[0]),
             2..15 => Message::Prod { kind, view },
             15..30 => Message::WantProposal { view },
-            30..45 => Message::Ask { nonce, progress },
+            30..45 => Message::Ask { nonce, progress, withdraws: nonce % 2 == 0 },
             45..60 => Message::Answer {
                 nonce,
                 progress,

@@ -130,7 +130,7 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
     network.replica.set_fit_to_lead(true);
     while network.replica.view_to_propose(network.now).is_none() {
         for (peer, message) in network.step() {
-            if let Message::Ask { nonce, progress } = message {
+            if let Message::Ask { nonce, progress, .. } = message {
                 network.receive(
                     peer,
                     Message::Answer {

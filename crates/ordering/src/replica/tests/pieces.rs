@@ -226,7 +226,9 @@ fn those_whose_votes_came_too_late_carry_pieces_too_and_the_silent_do_not() {
     let mut network = Network::joined_among(13, <_>::default());
     network.replica.set_fit_to_lead(true);
     network.replica.set_line(Some(1e5), 0.0);
-    let ballot = Ballot::nullify(1);
+    let (committee, id) = (&network.committee, network.committee.id());
+    let may_lead = |&term: &u64| crate::Ticket::draw(committee, id, 0, &secret(0), term).is_some();
+    let ballot = Ballot::nullify(((2..).find(may_lead).unwrap() - 1) * crate::TERM_VIEWS);
     network.receive(1, Message::Certified(certify(&network.committee, 9, ballot)));
     for late in [9, 10] {
         network.receive(late, Message::Vote(ballot.sign(network.committee.id(), &secret(late))));
