@@ -20,7 +20,7 @@ pub struct Sources {
     config: Option<PathBuf>,
     #[command(flatten)]
     flags: Choices,
-    /// Take the data folder for this validator's, although it has lost its label and its journal
+    /// Take the data folder for this validator's, although nothing in it shows that
     #[arg(long)]
     adopt: bool,
 }

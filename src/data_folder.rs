@@ -1,30 +1,111 @@
 //! What every command of a validator makes sure of before it uses a data folder.
 
 use crate::{config::Config, upgrade::ratchet};
-use anyhow::ensure;
-use lattice_protocol::Committee;
-use lattice_store::{FolderView, NO_SEAT, Ownership};
-use std::sync::Arc;
+use anyhow::{Context, bail, ensure};
+use lattice_protocol::{Committee, Secret, ValidatorId};
+use lattice_store::{
+    DataFile, Disk, FolderView, KeptHandovers, Known, NO_SEAT, Owner, Ownership, SigningFile,
+};
+use std::{path::Path, sync::Arc};
 
 /// Refuses another network's folder, a follower's, a later release's, and history that nothing claims.
-/// It changes nothing.
+/// It changes nothing. [`check_seat`] must follow.
 pub fn inspect(
     config: &Config,
     genesis: &Committee,
 ) -> anyhow::Result<(Arc<FolderView>, Ownership)> {
     ratchet::check(&config.data)?;
-    let folder = Arc::new(FolderView::open(&config.data)?);
+    let (folder, data) = (Arc::new(FolderView::open(&config.data)?), config.data.display());
     let ownership = folder.ownership(genesis)?;
     ensure!(
         ownership.validator != Some(NO_SEAT),
-        "{} belongs to a follower, and a validator needs a folder of its own",
-        config.data.display()
+        "{data} belongs to a follower, and a validator needs a folder of its own"
     );
     ensure!(
         config.adopt || !ownership.is_unclaimed,
-        "{} holds history, but neither a label nor a journal says whose, so nothing was changed. If \
-         it is this validator's, in this network, confirm that once with --adopt",
-        config.data.display()
+        "{data} holds history, but neither a label nor a journal says whose, so nothing was \
+         changed. If it is this validator's, in this network, confirm that once with --adopt"
     );
     Ok((folder, ownership))
+}
+
+/// Takes what the folder knows, and returns the latest committee that it or the signing record does.
+pub fn latest_committee(
+    (folder, record): (&FolderView, &Path),
+    genesis: &Arc<Committee>,
+    known: &Known,
+) -> anyhow::Result<Arc<Committee>> {
+    let held = folder.len(DataFile::Handovers)?;
+    let may_know_more = |kept: &KeptHandovers| {
+        known.is_cut_short || kept.len(DataFile::Handovers).is_ok_and(|len| len > held)
+    };
+    let kept = KeptHandovers::view(record).filter(may_know_more);
+    let kept = kept.map(|kept| Known::read(genesis.clone(), Arc::new(kept)).committee);
+    Ok(kept.filter(|it| it.era() > known.committee.era()).unwrap_or(known.committee.clone()))
+}
+
+/// Refuses another seat's folder, and a seat's folder that nothing shows to be this key's.
+pub fn check_seat(
+    (config, record): (&Config, &Path),
+    (folder, ownership): (&FolderView, &Ownership),
+    latest: &Committee,
+    secrets: &[Secret],
+) -> anyhow::Result<()> {
+    let (Some(owner), data) = (ownership.validator, config.data.display()) else {
+        return Ok(());
+    };
+    let seat = seat_in(latest, secrets).or_else(|| seat_of_record_apart(record, &config.data));
+    match seat {
+        Some(validator) => Owner { network: *latest.id(), validator }.check(folder)?,
+        None => ensure!(
+            config.adopt,
+            "{data} is validator {owner}'s, and nothing shows {} to be a key of that seat, so \
+             nothing was changed. A new operator needs a folder of its own. If this is that \
+             validator's new key, confirm that with --adopt",
+            config.key.display()
+        ),
+    }
+    Ok(())
+}
+
+pub fn seat_in(committee: &Committee, secrets: &[Secret]) -> Option<ValidatorId> {
+    secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()))
+}
+
+/// All that speaks for a key whose handover is lost. A record inside the folder only repeats what the
+/// folder says.
+fn seat_of_record_apart(record: &Path, data: &Path) -> Option<ValidatorId> {
+    let is_apart = !record.canonicalize().ok()?.starts_with(data.canonicalize().ok()?);
+    let (_, seat) = SigningFile::signer(record).ok()??;
+    (is_apart && seat != NO_SEAT).then_some(seat)
+}
+
+/// For a command that acts on a node that has run. Fails unless the key, the folder and the record
+/// are one validator's. Returns the folder's latest committee, and that validator.
+pub fn recognise(
+    config: &Config,
+    genesis: &Arc<Committee>,
+    secrets: &[Secret],
+    record: &Path,
+) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
+    let (folder, ownership) = inspect(config, genesis)?;
+    ensure!(
+        folder.is_a_node_s(),
+        "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \
+         start it once if its folder is gone",
+        config.data.display()
+    );
+    let known = Known::read(genesis.clone(), folder.clone());
+    let latest = latest_committee((&folder, record), genesis, &known)?;
+    check_seat((config, record), (&folder, &ownership), &latest, secrets)?;
+    let signer = SigningFile::signer(record)?.map(|(_, validator)| validator);
+    let me = ownership.validator.or(seat_in(&latest, secrets)).or(signer);
+    let me = me.context("nothing says which validator this is; start it once")?;
+    if let Some(other) = signer.filter(|&signer| signer != me) {
+        let (key, record) = (config.key.display(), record.display());
+        bail!(
+            "{key} is validator {me}'s, but {record} is validator {other}'s, so nothing was changed"
+        );
+    }
+    Ok((latest, me))
 }

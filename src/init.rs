@@ -32,9 +32,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.settings)?;
     let (secrets, genesis) = node::load_keys_and_genesis(&config)?;
-    let (folder, _) = data_folder::inspect(&config, &genesis)?;
-    let known = Known::read(genesis.clone(), folder.clone()).committee;
-    let seat = secrets.iter().find_map(|secret| known.seat_of(&secret.signing_key()));
+    let path = signing_record::place(&config, genesis.id())?;
+    let (folder, ownership) = data_folder::inspect(&config, &genesis)?;
+    let known = Known::read(genesis.clone(), folder.clone());
+    let latest = data_folder::latest_committee((&folder, &path), &genesis, &known)?;
+    data_folder::check_seat((&config, &path), (&folder, &ownership), &latest, &secrets)?;
+    let seat = data_folder::seat_in(&known.committee, &secrets);
     // A continued history may need a validator that has lost the handovers which give it its seat.
     if seat.is_none() && genesis.anchored_view() == 0 {
         writeln!(
@@ -47,19 +50,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
-    owner.map_or(Ok(()), |owner| owner.check(&*folder))?;
     // Only now can a reset still come first: after one, a record that has begun is in doubt.
     check_history(&genesis, folder.clone()).map_err(|error| match error {
         NodeError::OffAnchor => anyhow!(
             "the data folder holds a history that had forked from the one that the genesis file \
-             continues. Copy it as evidence, run `lattice reset` with `--forget-history`, and then \
+             continues. To set it aside, run `lattice reset` with `--forget-history`, and then \
              this command again"
         ),
         other => other.into(),
     })?;
     ensure!(!has_begun_in(folder, &genesis)?, refusal(Begun::Stored));
 
-    let path = signing_record::place(&config, genesis.id())?;
     let _held = FolderDisk::open(&config.data)?;
     let record = Arc::new(signing_record::open_for_command(&config, &path)?);
     signing_record::leave_earlier_history(&record, &genesis)?;

@@ -16,7 +16,7 @@ use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
-    DataFile, Disk, FolderDisk, KeptHandovers, Known, Owner, StoredSuccession, label_folder,
+    DataFile, Disk, FolderDisk, Known, Owner, SigningFile, StoredSuccession, label_folder,
 };
 use std::{
     io::{self, Write},
@@ -194,32 +194,25 @@ fn consult_folder(
 ) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
     let (folder, ownership) = data_folder::inspect(config, genesis)?;
     check_history(genesis, folder.clone())?;
-    let check_seat_in = |committee: &Committee| {
-        let seat = secrets.iter().find_map(|secret| committee.seat_of(&secret.signing_key()));
-        let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
-        owner.map_or(Ok(()), |owner| owner.check(&*folder))
-    };
-    // Before anything is written, if the genesis has the key.
-    check_seat_in(genesis)?;
-    let Known { committee, is_cut_short } = match may_write && folder.len(DataFile::Handovers)? > 0
-    {
+    // The index spares an old network's node from reading every handover, but opening it writes.
+    let signer = SigningFile::signer(record).ok().flatten().map(|(_, seat)| seat);
+    let may_write = may_write && (ownership.validator.is_none() || ownership.validator == signer);
+    let known = match may_write && folder.len(DataFile::Handovers)? > 0 {
         true => stored_succession(genesis, Arc::new(FolderDisk::open(&config.data)?))?.known(),
         false => Known::read(genesis.clone(), folder.clone()),
     };
-    if is_cut_short {
-        let (file, era) = (DataFile::Handovers, committee.era());
+    if known.is_cut_short {
+        let (file, era) = (DataFile::Handovers, known.committee.era());
         tracing::error!("the data folder's file `{file}` is damaged or torn after {era} handovers");
     }
-    let held = folder.len(DataFile::Handovers)?;
-    let may_know_more = |kept: &KeptHandovers| {
-        is_cut_short || kept.len(DataFile::Handovers).is_ok_and(|len| len > held)
-    };
-    let kept = KeptHandovers::view(record).filter(may_know_more);
-    let kept = kept.map(|kept| Known::read(genesis.clone(), Arc::new(kept)).committee);
-    let committee = kept.filter(|kept| kept.era() > committee.era()).unwrap_or(committee);
-    check_seat_in(&committee)?;
-    let is_ahead = |journal: &_| is_cut_short || Node::era_reached(journal) > committee.era();
-    let seat = ownership.journal.filter(is_ahead).map(|journal| journal.validator);
+    let committee = data_folder::latest_committee((&folder, record), genesis, &known)?;
+    let is_ahead =
+        |journal: &&_| known.is_cut_short || Node::era_reached(journal) > committee.era();
+    let seat = ownership.journal.as_ref().filter(is_ahead).map(|journal| journal.validator);
+    // `place` refuses any other key.
+    if config.join || seat.or(data_folder::seat_in(&committee, secrets)).is_some() {
+        data_folder::check_seat((config, record), (&folder, &ownership), &committee, secrets)?;
+    }
     Ok((committee, seat))
 }
 

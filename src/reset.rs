@@ -1,24 +1,24 @@
 use crate::{
     config::{Config, Sources},
-    data_folder, files, genesis,
+    data_folder::recognise,
+    genesis,
     keyring::KeyFiles,
     signing_record,
 };
-use anyhow::{Context, bail, ensure};
-use lattice_protocol::{Committee, Secret, ValidatorId};
-use lattice_store::{DataFile, Disk, FolderDisk, Known, SigningFile, label_folder};
+use anyhow::{bail, ensure};
+use lattice_protocol::{Committee, Secret};
+use lattice_store::{FolderDisk, SigningFile};
 use std::{
-    fs,
     io::{self, Write},
-    path::Path,
     process::ExitCode,
     sync::Arc,
 };
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Deletes the node's verdicts and journal, and empties its signing record. Give it the node's own flags or
---config. What follows depends on the genesis file with which the node then starts.
+Empties the node's signing record, and moves its verdicts and journal to a folder `set-aside-N` inside
+its data folder. Give it the node's own flags or --config. What follows depends on the genesis file
+with which the node then starts.
 
 With a new one, which has another --name, and after `lattice init`, it is a validator of a new network.
 No proof of the old history passes there, and no validator that was left out can disturb it.
@@ -56,58 +56,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
-    let _folder = FolderDisk::open(&config.data)?;
-    for file in DataFile::ALL.map(|file| config.data.join(file.name())) {
-        let deleted = fs::remove_file(&file).and_then(|()| files::sync_folder(&file));
-        deleted.with_context(|| format!("cannot delete {}", file.display()))?;
-    }
-    label_folder(&config.data, None)?;
+    let folder = FolderDisk::open(&config.data)?;
+    let aside = folder.set_history_aside(&config.data)?;
     // The record goes last: without it, an interrupted reset would leave a node that may misvote.
     // It keeps the history that it names, so that `init` can still begin a later one.
     let history = SigningFile::signer(&path)?.map_or(*genesis.history(), |(history, _)| history);
     lattice_node::reset(Arc::new(record), &history, me)?;
-    let (data, path, network) = (config.data.display(), path.display(), genesis.id());
+    let (aside, path, network) = (aside.display(), path.display(), genesis.id());
     writeln!(
         io::stdout(),
-        "This validator has forgotten the history of network {network}: {data} is empty, and {path} holds no vote.\n\
+        "This validator has forgotten the history of network {network}: {path} holds no vote.\n\
+         Its verdicts are now in {aside}. Delete that only once other nodes serve all that you need of them.\n\
          To start afresh, run `lattice init` with a new genesis that has another --name. With this one it waits for its peers' history."
     )?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Fails unless the key, the folder and the record are one validator's. Returns the folder's latest
-/// committee, and that validator.
-pub fn recognise(
-    config: &Config,
-    genesis: &Arc<Committee>,
-    secrets: &[Secret],
-    record: &Path,
-) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
-    let (folder, ownership) = data_folder::inspect(config, genesis)?;
-    ensure!(
-        folder.is_a_node_s(),
-        "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \
-         start it once if its folder is gone",
-        config.data.display()
-    );
-    let labelled = folder.label().map(|label| label.validator);
-    let latest = Known::read(genesis.clone(), folder).committee;
-    let owners: [(&Path, Option<ValidatorId>); 4] = [
-        (&config.key, secrets.iter().find_map(|secret| latest.seat_of(&secret.signing_key()))),
-        (&config.data, ownership.validator),
-        (&config.data, labelled),
-        (record, SigningFile::signer(record)?.map(|(_, validator)| validator)),
-    ];
-    let owners =
-        Vec::from_iter(owners.iter().filter_map(|(path, of)| Some((path.display(), (*of)?))));
-    for [(one, its), (other, theirs)] in owners.array_windows() {
-        ensure!(
-            its == theirs,
-            "{one} is validator {its}'s, but {other} is validator {theirs}'s, so nothing was changed"
-        );
-    }
-    let (_, me) = owners.first().context("nothing says which validator this is; start it once")?;
-    Ok((latest, *me))
 }
 
 /// Only the genesis file's keys can sign once the history is gone, and a rotation's old key is usually deleted.

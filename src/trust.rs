@@ -1,8 +1,8 @@
 use crate::{
     config::{Config, Sources},
+    data_folder::recognise,
     genesis,
     keyring::KeyFiles,
-    reset::recognise,
     signing_record,
 };
 use anyhow::{anyhow, ensure};

@@ -137,7 +137,7 @@ fn a_reset_deletes_nothing_of_another_validator() {
         drop(start(&folder, &format!("--key v{validator}.key {own}")));
     }
     for mistake in ["--data 1 --signing-record 0.signed", "--data 0 --signing-record 1.signed"] {
-        refuses(&folder, &format!("{RESET} --key v0.key {mistake}"), 2, "is validator 1's");
+        refuses(&folder, &format!("{RESET} --key v0.key {mistake}"), 2, "validator 1");
     }
 }
 
@@ -201,4 +201,40 @@ fn an_empty_lock_file_does_not_make_a_folder_a_node_s() {
     folder.write("notes/tree", "what a user wrote");
     folder.exit_code(&format!("{RESET} --key v0.key --data notes"));
     assert!(folder.path("notes/tree").exists(), "reset deleted a user's file");
+}
+
+#[test]
+fn a_key_without_a_seat_gets_no_use_of_a_seated_validator_s_folder() {
+    let folder = unpack("0.3.0-killed-in-a-dispute.tar.gz");
+    drop(start(&folder, "--key v1.key --data data1"));
+    folder.run("genesis --continue genesis.json --data data1 --accept-loss --out next.json", 0);
+    folder.run("keygen erin --address 127.0.0.1:7609", 0);
+    folder.write("erin.signed", "");
+    let (reset, join) = (format!("{RESET} --undo-changes"), format!("{NODE} --join"));
+    for genesis in ["next.json", "genesis.json"] {
+        for (command, code) in [("init", 2), (TRUST, 2), (RESET, 2), (&reset, 2), (&join, 3)] {
+            let hers = format!("--key erin.key --signing-record erin.signed --genesis {genesis}");
+            refuses(&folder, &format!("{command} {hers} --data data1"), code, "is validator 1's");
+        }
+    }
+}
+
+#[test]
+fn a_reset_sets_each_history_aside_as_a_folder_that_still_opens() {
+    let folder = unpack("0.3.0-killed-in-a-dispute.tar.gz");
+    let own = "--key v1.key --data data1";
+    let kept = |data: &str, out: &str| {
+        let said = folder.run(
+            &format!("genesis --continue genesis.json --data {data} --accept-loss --out {out}"),
+            0,
+        );
+        said.lines().find(|line| line.starts_with("keeps")).unwrap().to_owned()
+    };
+    drop(start(&folder, own));
+    let before = kept("data1", "before.json");
+    for aside in ["data1/set-aside-1", "data1/set-aside-2"] {
+        folder.says(&format!("{RESET} {own} --undo-changes"), 0, aside);
+        drop(start(&folder, own));
+    }
+    assert_eq!(kept("data1/set-aside-1", "after.json"), before);
 }

@@ -1,5 +1,6 @@
 //! A real data folder.
 
+mod aside;
 mod label;
 mod view;
 
