@@ -25,6 +25,10 @@ const HOLDERS_TIME: Duration = Duration::from_secs(3);
 const PRODUCERS_TIME: Duration = Duration::from_secs(20);
 /// The next try may know of holders.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+/// The rests of an address that has sent over [`LARGEST_MODULE`] in vain for one module. Without them,
+/// the tries for one shard's bad data would take the line from all others.
+const REST_AFTER_WRONG_DATA: Duration = Duration::from_secs(20);
+const REST_FOR_EACH_BROKEN_OFF_MB: Duration = Duration::from_millis(500);
 const UNFINISHED: &str = ".part";
 const UNSTORED: &str = "cannot store what it sent";
 
@@ -42,9 +46,21 @@ pub struct Sources {
     home: PathBuf,
     addresses: Addresses,
     client: Client,
-    /// The bytes that each address has sent for a module that has not come. Without a limit on them,
-    /// the tries for one shard's corrupt data would take the line from all others.
-    received: Mutex<BTreeMap<(Digest, Url), usize>>,
+    waste: Mutex<BTreeMap<(Digest, Url), Waste>>,
+}
+
+/// What an address has sent for a module that has not come.
+#[derive(Default)]
+struct Waste {
+    bytes: usize,
+    rests_until: Option<Instant>,
+}
+
+/// How far a download has come.
+#[derive(Default)]
+struct Transfer {
+    bytes: usize,
+    is_wrong: bool,
 }
 
 fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
@@ -70,30 +86,45 @@ impl Sources {
         }
         let client = Client::builder().no_proxy().redirect(Policy::none());
         let client = client.read_timeout(LONGEST_SILENCE).build()?;
-        Ok(Self { home: home.into(), addresses, client, received: Mutex::default() })
+        Ok(Self { home: home.into(), addresses, client, waste: Mutex::default() })
     }
 
-    /// Stores the module whole or not at all, since peers read the folder, and returns its size. It
-    /// needs no sync: a torn copy is fetched again.
-    async fn download(&self, from: &Url, salt: &Digest, time: Duration) -> anyhow::Result<usize> {
-        ensure!(self.may_ask(from, salt), "it has sent too much in vain");
+    /// Returns the module's size.
+    async fn ask(&self, from: &Url, salt: &Digest, time: Duration) -> anyhow::Result<usize> {
+        ensure!(self.may_ask(from, salt), "it has just sent too much in vain");
+        let mut transfer = Transfer::default();
+        let outcome = self.download(from, salt, time, &mut transfer).await;
+        match outcome {
+            Ok(()) => self.forget(salt),
+            Err(_) => self.note_waste(from, salt, &transfer),
+        }
+        outcome.map(|()| transfer.bytes)
+    }
+
+    /// Stores the module whole or not at all, since peers read the folder. It needs no sync: a torn
+    /// copy is fetched again.
+    async fn download(
+        &self,
+        from: &Url,
+        salt: &Digest,
+        time: Duration,
+        transfer: &mut Transfer,
+    ) -> anyhow::Result<()> {
         let mut url = from.clone();
         url.path_segments_mut().expect("HTTP has paths").pop_if_empty().push(&module_name(salt));
         let mut answer = self.client.get(url).timeout(time).send().await?;
         ensure!(answer.status() == StatusCode::OK, "it answered {}", answer.status());
-        let (mut file, mut hash, mut bytes) =
-            (self.new_file().context(UNSTORED)?, Sha256::new(), 0);
+        let (mut file, mut hash) = (self.new_file().context(UNSTORED)?, Sha256::new());
         while let Some(chunk) = answer.chunk().await? {
-            bytes += chunk.len();
-            *self.received().entry((*salt, from.clone())).or_default() += chunk.len();
-            ensure!(bytes <= LARGEST_MODULE, "it sent over {LARGEST_MODULE} bytes");
+            transfer.bytes += chunk.len();
+            transfer.is_wrong = transfer.bytes > LARGEST_MODULE;
+            ensure!(!transfer.is_wrong, "it sent over {LARGEST_MODULE} bytes");
             hash.update(&chunk);
             file.write_all(&chunk).context(UNSTORED)?;
         }
-        ensure!(hash.finalize()[..] == salt.0, "its data does not match the block's hash");
-        file.persist(self.path(salt)).context(UNSTORED)?;
-        self.forget(salt);
-        Ok(bytes)
+        transfer.is_wrong = hash.finalize()[..] != salt.0;
+        ensure!(!transfer.is_wrong, "its data does not match the block's hash");
+        file.persist(self.path(salt)).context(UNSTORED).map(drop)
     }
 
     fn new_file(&self) -> io::Result<NamedTempFile> {
@@ -107,15 +138,27 @@ impl Sources {
     }
 
     fn may_ask(&self, url: &Url, salt: &Digest) -> bool {
-        self.received().get(&(*salt, url.clone())).is_none_or(|&bytes| bytes <= LARGEST_MODULE)
+        let rests_until = self.waste().get(&(*salt, url.clone())).and_then(|it| it.rests_until);
+        rests_until.is_none_or(|until| until <= Instant::now())
+    }
+
+    fn note_waste(&self, from: &Url, salt: &Digest, transfer: &Transfer) {
+        let rest = match transfer.is_wrong {
+            true => REST_AFTER_WRONG_DATA,
+            false => REST_FOR_EACH_BROKEN_OFF_MB.mul_f64(transfer.bytes as f64 / 1e6),
+        };
+        let mut all = self.waste();
+        let waste = all.entry((*salt, from.clone())).or_default();
+        waste.bytes += transfer.bytes;
+        waste.rests_until = (waste.bytes > LARGEST_MODULE).then(|| Instant::now() + rest);
     }
 
     fn forget(&self, salt: &Digest) {
-        self.received().retain(|(other, _), _| other != salt);
+        self.waste().retain(|(other, _), _| other != salt);
     }
 
-    fn received(&self) -> MutexGuard<'_, BTreeMap<(Digest, Url), usize>> {
-        self.received.lock().expect("nothing panics under this lock")
+    fn waste(&self) -> MutexGuard<'_, BTreeMap<(Digest, Url), Waste>> {
+        self.waste.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -133,7 +176,7 @@ impl DataSource for Sources {
         let producer = self.addresses.producers.get(shard).map(|url| (url, PRODUCERS_TIME));
         let mut failures = Vec::new();
         for (from, time) in holders.chain(producer) {
-            match self.download(from, salt, time).await {
+            match self.ask(from, salt, time).await {
                 Ok(bytes) => {
                     let time_us = began.elapsed().as_micros() as u64;
                     tracing::info!(shard, slot, %from, bytes, time_us, "fetched a module");
@@ -211,13 +254,41 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_address_that_has_sent_too_much_is_not_asked_for_that_module_again() {
+    async fn an_address_that_has_sent_too_much_is_not_asked_for_that_module_again_at_once() {
         let (sources, _home) = sources().await;
         for cause in ["sent over", "too much in vain"] {
             let error = sources.fetch(&block(2), &[]).await.unwrap_err().to_string();
             assert!(error.contains(cause), "{error}");
         }
         sources.fetch(&block(2), &[2, 1, 0]).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_producer_whose_downloads_broke_off_is_asked_again() {
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", server.local_addr().unwrap());
+        let module = vec![7; 6_000_000];
+        let block = Block { salt: Digest::of(&[&module]), ..block(0) };
+        std::thread::spawn(move || {
+            for quarters in [3, 3, 4] {
+                let mut line = server.accept().unwrap().0;
+                assert!(io::Read::read(&mut line, &mut [0; 4096]).unwrap() > 0);
+                write!(line, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", module.len())
+                    .unwrap();
+                line.write_all(&module[..module.len() * quarters / 4]).unwrap();
+            }
+        });
+        let (settings, home) =
+            (json!({"producers": {"0": url}}).to_string(), TempDir::new().unwrap());
+        let sources = Sources::new(home.path(), settings.as_bytes()).unwrap();
+        // As often as a node asks before it passes.
+        for _ in 0..15 {
+            if sources.fetch(&block, &[]).await.is_ok() {
+                return;
+            }
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        panic!("the module never came");
     }
 
     #[tokio::test]
