@@ -52,8 +52,8 @@ pub fn run<E: Executor>(
     executor: impl Fn() -> E,
     placement: Placement,
 ) -> anyhow::Result<ExitCode> {
-    if let Some(logs) = args.worker.logs() {
-        return worker::run(logs, executor);
+    if let Some(served) = args.worker.serve(&executor) {
+        return served;
     }
     check_cpu_clocks()?;
     let Args { salt, units, shard, slot, output, .. } = args;

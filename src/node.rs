@@ -10,7 +10,7 @@ use crate::{
     worker::{self, Placement},
 };
 use anyhow::{Context, anyhow, ensure};
-use lattice_execution::{CpuShare, Executor, Fetcher, Isolated, Worker, spawn, spawn_isolated};
+use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
 use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
@@ -60,8 +60,8 @@ pub fn run<E: Executor>(
     executor: impl Fn() -> E,
     placement: Placement,
 ) -> anyhow::Result<ExitCode> {
-    if let Some(logs) = args.worker.logs() {
-        return worker::run(logs, executor);
+    if let Some(served) = args.worker.serve(&executor) {
+        return served;
     }
     // First of all, since a large genesis or a new index takes a while.
     let process = (!args.print_config).then(Process::begin).transpose();
@@ -71,8 +71,10 @@ pub fn run<E: Executor>(
     args.upgrade.leave_if_child(&config)?;
     let (secrets, committee) = load_keys_and_genesis(&config)?;
     lattice_process::init_logs(config.log_format, config.log_level);
-    let source = process.as_ref().map(|_| E::data_source()).transpose();
-    let source = source.map_err(|cause| anyhow!("cannot open the data source: {cause}"))?.flatten();
+    let logs = (config.log_format, config.log_level);
+    let open_source = |_| worker::open_source::<E>(placement, logs);
+    let source = process.as_ref().map_or(Ok(worker::Source::None), open_source);
+    let source = source.map_err(|cause| anyhow!("cannot open the data source: {cause}"))?;
     let prepare = |may_write| {
         let record = signing_record::place(&config, committee.id())?;
         let known = consult_folder((&config, &record), &committee, &secrets, may_write);
@@ -81,6 +83,7 @@ pub fn run<E: Executor>(
     };
     let mut withdrawal = None;
     if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
+        source.make_way();
         let (record, _, listen) = prepare(false)?;
         let upgrade = Upgrade::new(&config, &committee, listen);
         let Some(shown) = process.unless_stopped(upgrade.await_switch(&record))? else {
@@ -119,8 +122,7 @@ pub fn run<E: Executor>(
         {
             // These are needed only with the seat, and by then the seat's last holder is out.
             if let Placement::Worker = placement {
-                let logs = (config.log_format, config.log_level);
-                Isolated::start(move || worker::command(logs)).map_err(io::Error::other)?;
+                Isolated::start(worker::commands(logs)?).map_err(io::Error::other)?;
             }
             let api = config.api;
             TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
@@ -140,14 +142,10 @@ pub fn run<E: Executor>(
                 spawn(me, rules, config.lanes, executor, CpuShare::FULL, lane_outputs)
             }
             Placement::Worker => {
-                let logs = (config.log_format, config.log_level);
-                spawn_isolated(me, rules, config.lanes, move || worker::command(logs), lane_outputs)
+                spawn_isolated(me, rules, config.lanes, worker::commands(logs)?, lane_outputs)
             }
         }?;
-        let worker: Box<dyn Worker> = match source {
-            Some(source) => Box::new(Fetcher::start(lanes, source)?),
-            None => Box::new(lanes),
-        };
+        let worker = source.feed(lanes)?;
         let (committee, seed) = (committee.clone(), rand::random());
         Ok((
             Setup {

@@ -1,10 +1,12 @@
-//! A node's worker process. It gets the node's own command line and two hidden flags, so that
-//! whatever a chain's `main` reads from its arguments is the same in both.
+//! The processes of a node's executors and data source. Each gets the node's own command line and some
+//! hidden flags, so that whatever a chain's `main` reads from its arguments is the same in all.
 
-use lattice_execution::Executor;
-use lattice_process::{Level, LogFormat};
+use lattice_execution::{
+    DataSource, Executor, Fetcher, IsolatedSource, Lanes, LocalError, Worker, serve, serve_source,
+};
+use lattice_process::{Level, LogFormat, Relay};
 use std::{
-    env,
+    env, io,
     os::unix::process::CommandExt,
     process::{Command, ExitCode},
 };
@@ -26,12 +28,16 @@ pub struct Args {
     worker: Option<LogFormat>,
     #[arg(long, hide = true)]
     worker_level: Option<Level>,
+    #[arg(long, hide = true, requires = "worker")]
+    worker_for_data: bool,
 }
 
 impl Args {
     /// `None` in the node itself.
-    pub fn logs(&self) -> Option<Logs> {
-        self.worker.zip(self.worker_level)
+    pub fn serve<E: Executor>(&self, executor: impl Fn() -> E) -> Option<anyhow::Result<ExitCode>> {
+        lattice_process::init_logs(self.worker?, self.worker_level?);
+        let served = if self.worker_for_data { serve_source::<E>() } else { serve(executor) };
+        Some(served.map(|()| ExitCode::SUCCESS).map_err(Into::into))
     }
 }
 
@@ -44,8 +50,51 @@ pub fn command((format, level): Logs) -> Command {
     command
 }
 
-pub fn run<E: Executor>(logs: Logs, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
-    lattice_process::init_logs(logs.0, logs.1);
-    lattice_execution::serve(executor)?;
-    Ok(ExitCode::SUCCESS)
+/// Makes the commands of a node's children, whose output goes through the node.
+pub fn commands(logs: Logs) -> io::Result<impl Fn() -> Command + Clone + Send + Sync + 'static> {
+    let relay = Relay::start()?;
+    Ok(move || relay.attach(command(logs)))
+}
+
+/// An executor's data source, which is placed as the executor is.
+pub enum Source<S> {
+    None,
+    Thread(S),
+    Process(Box<IsolatedSource>),
+}
+
+pub fn open_source<E: Executor>(
+    placement: Placement,
+    logs: Logs,
+) -> Result<Source<impl DataSource>, LocalError> {
+    let source = match placement {
+        Placement::Thread => E::data_source()?.map(Source::Thread),
+        Placement::Worker => {
+            let worker = commands(logs)?;
+            let command = move || {
+                let mut command = worker();
+                command.arg("--worker-for-data");
+                command
+            };
+            IsolatedSource::open(command)?.map(Box::new).map(Source::Process)
+        }
+    };
+    Ok(source.unwrap_or(Source::None))
+}
+
+impl<S: DataSource> Source<S> {
+    /// For another node of this validator, which would find its store locked. It opens again for the lanes.
+    pub fn make_way(&self) {
+        if let Self::Process(source) = self {
+            source.close();
+        }
+    }
+
+    pub fn feed(self, lanes: Lanes) -> io::Result<Box<dyn Worker>> {
+        Ok(match self {
+            Self::None => Box::new(lanes),
+            Self::Thread(source) => Box::new(Fetcher::start(lanes, source)?),
+            Self::Process(source) => Box::new(Fetcher::start_isolated(lanes, *source)?),
+        })
+    }
 }

@@ -1,25 +1,79 @@
 //! The `lattice` command with an executor that a block can break, and such a data source.
+//!
+//! A file `fault` in a node's folder names a further method and the way in which that fails. Methods
+//! that serve a block do so for each salt that begins with two fives, and others once.
 
-use lattice::{Block, DataSource, Digest, Executor, LocalError, ValidatorId};
+use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState, ValidatorId};
 use lattice_execution::{Chain, Workload};
 use std::{
+    fs,
     hint::black_box,
-    process::ExitCode,
+    process::{self, ExitCode},
     sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
 };
+
+const CURSED: u8 = 0x55;
+/// Fetches of such salts take two seconds, so that they are under way when another ends their process.
+const DISTANT: u8 = 0x66;
+
+fn enter(method: &str, salt: Option<&Digest>) -> Result<(), LocalError> {
+    if salt.is_some_and(|salt| salt.0[0] != CURSED) {
+        return Ok(());
+    }
+    let fault = fs::read_to_string("fault").unwrap_or_default();
+    let Some((_, way)) = fault.split_once(' ').filter(|&(named, _)| named == method) else {
+        return Ok(());
+    };
+    if salt.is_none() && fs::remove_file("fault").is_err() {
+        return Ok(());
+    }
+    fs::write("../struck", "")?;
+    match way {
+        "error" => return Err("input/output error".into()),
+        "slow-error" => {
+            thread::sleep(Duration::from_secs(3));
+            return Err("the read timed out".into());
+        }
+        "panic" => panic!("index out of bounds"),
+        "other-threads-panic" => _ = thread::spawn(|| panic!("index out of bounds")).join(),
+        "abort" => process::abort(),
+        "sleep" => thread::sleep(Duration::MAX),
+        "spin" => while black_box(true) {},
+        "memory" => loop {
+            black_box(Vec::<u8>::with_capacity(1 << 30).leak());
+        },
+        _ => unreachable!("{way}"),
+    }
+    Ok(())
+}
 
 /// The built-in workload, unless the salt is all ones, twos or threes.
 struct Faulty;
 
-impl Executor for Faulty {
-    type Run = (Chain, Digest);
-    const EVEN_UNITS: bool = true;
+struct Run(Chain, Digest);
 
-    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        Ok((Workload.begin(block)?, block.salt))
+impl Drop for Run {
+    fn drop(&mut self) {
+        _ = enter("drop", Some(&self.1));
+    }
+}
+
+impl Executor for Faulty {
+    type Run = Run;
+
+    fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
+        enter("begin", Some(&block.salt))?;
+        Ok(Run(Workload.begin(block)?, block.salt))
     }
 
-    fn advance(&mut self, (chain, salt): &mut Self::Run, units: u64) -> Result<(), LocalError> {
+    fn load(&mut self, Run(_, salt): &mut Run) -> Result<bool, LocalError> {
+        enter("load", Some(salt)).map(|()| true)
+    }
+
+    fn advance(&mut self, Run(chain, salt): &mut Run, units: u64) -> Result<(), LocalError> {
+        enter("advance", Some(salt))?;
         assert!(salt.0 != [0x11; 32], "division by zero");
         while black_box(salt.0) == [0x22; 32] {}
         if salt.0 == [0x33; 32] {
@@ -28,15 +82,33 @@ impl Executor for Faulty {
         Workload.advance(chain, units)
     }
 
-    fn result(&mut self, (chain, _): &Self::Run) -> Digest {
+    fn fuel(&self, Run(_, salt): &Run) -> Option<u64> {
+        _ = enter("fuel", Some(salt));
+        None
+    }
+
+    fn state(&self, Run(_, salt): &Run) -> RunState {
+        _ = enter("state", Some(salt));
+        RunState::Running
+    }
+
+    fn result(&mut self, Run(chain, salt): &Run) -> Digest {
+        _ = enter("result", Some(salt));
         Workload.result(chain)
     }
 
     fn probe(&mut self) {
+        _ = enter("probe", None);
         Workload.probe();
     }
 
+    fn test_block(&mut self) -> Option<Block> {
+        _ = enter("test_block", None);
+        None
+    }
+
     fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        enter("data_source", None)?;
         Ok(Some(Touchy::default()))
     }
 }
@@ -52,18 +124,24 @@ impl DataSource for Touchy {
         if block.salt.0 == [0x44; 32] {
             assert!(self.has_panicked.swap(true, Ordering::Relaxed), "a malformed header");
         }
-        Ok(())
+        if block.salt.0[0] == DISTANT {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        enter("fetch", Some(&block.salt))
     }
 
-    fn release(&self, _: &Digest) -> Result<(), LocalError> {
-        Ok(())
+    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        enter("release", Some(salt))
     }
 
     fn held(&self) -> Result<Vec<Digest>, LocalError> {
-        Ok(Vec::new())
+        enter("held", None).map(|()| Vec::new())
     }
 }
 
 fn main() -> ExitCode {
-    lattice::main_with(|| Faulty)
+    lattice::main_with(|| {
+        _ = enter("constructor", None);
+        Faulty
+    })
 }

@@ -1,6 +1,8 @@
 //! `lattice check-executor`, on sound executors and on one with each flaw, and a flawed data
 //! source on real nodes.
 
+mod every_fault;
+
 use crate::{Folder, LATTICE, walkthrough::follow_the_manual_with};
 use serde_json::Value;
 use std::{
@@ -74,7 +76,7 @@ fn results_that_differ_are_named() {
 fn time_that_a_lane_would_not_count_is_named() {
     assert_found(&[
         ("sleep", &[("timing", "slept for")]),
-        ("uneven", &[("calls", "one unit took"), ("timing", "counted as")]),
+        ("uneven", &[("calls", "one unit took"), ("timing", "at the pace of its calm part")]),
     ]);
 }
 

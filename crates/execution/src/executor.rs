@@ -23,7 +23,8 @@ pub enum RunState {
 /// Runs blocks, a little at a time. Only CPU time counts. The lane can stop only between calls, so
 /// none may wait or take long.
 pub trait Executor: Send + 'static {
-    /// A block in progress. The lane keeps several and switches between them.
+    /// A block in progress. The lane keeps several and switches between them. The time that it
+    /// takes to drop one counts as the block's.
     type Run;
 
     /// Whether every unit of a block costs the same, so that a slow chunk can only be noise and is
@@ -74,8 +75,8 @@ pub trait Executor: Send + 'static {
     }
 
     /// What fetches the data of the blocks that this validator is asked to run. Without one, the
-    /// chain must bring every block's data to every validator. A node calls this once, outside any
-    /// runtime, and does not start after an error.
+    /// chain must bring every block's data to every validator. It is called once in each of the source's
+    /// processes, outside any runtime. A node does not start if the first call fails.
     fn data_source() -> Result<Option<impl DataSource>, LocalError> {
         Ok(None::<Infallible>)
     }

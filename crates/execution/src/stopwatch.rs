@@ -1,12 +1,16 @@
 //! Times an executor by a CPU clock.
 
 use crate::{
-    Clock, CpuShare, Executor, LocalError, Meter, RunState, Slice, Steps,
+    Clock, CpuShare, Executor, LocalError, Loss, Meter, RunState, Slice, Steps,
     noise::{Stretch, without_noise},
     sleep_watch::SleepWatch,
 };
 use lattice_protocol::{Block, Digest, HexBytes};
-use std::{io, ops::RangeInclusive, time::Duration};
+use std::{
+    io,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 /// Work is timed in batches of this many equal chunks. A probe is one batch.
 pub const CHUNKS: usize = 16;
@@ -54,10 +58,13 @@ pub struct Stopwatch<E> {
     batch: Batch,
     most_units: u64,
     sleep_watch: Option<SleepWatch>,
+    /// The elapsed time of calls that have failed, until the lane has taken it.
+    lost: Duration,
 }
 
 pub struct TimedRun<R> {
-    run: R,
+    /// `None` once it has given its result.
+    run: Option<R>,
     units: u64,
     units_done: u64,
     claimed: Digest,
@@ -80,6 +87,10 @@ impl<R> TimedRun<R> {
     /// For a block that has hung the executor in a long call.
     pub fn keep_calls_short(&mut self) {
         self.has_short_calls = true;
+    }
+
+    fn run(&mut self) -> &mut R {
+        self.run.as_mut().expect("a run that has its result is not asked for more")
     }
 
     fn is_running(&self) -> bool {
@@ -117,7 +128,7 @@ impl<E: Executor> Stopwatch<E> {
                 .map_or(most, |block| (block.units / CHUNKS as u64).clamp(least, most)),
         };
         let batch = Batch::UNKNOWN;
-        Self { executor, clock, share, batch, most_units, sleep_watch: None }
+        Self { executor, clock, share, batch, most_units, sleep_watch: None, lost: Duration::ZERO }
     }
 
     /// Makes it measure [`Slice::asleep_us`], which takes a thread. The built-in workloads never sleep.
@@ -126,9 +137,15 @@ impl<E: Executor> Stopwatch<E> {
     }
 
     /// Makes calls of the executor, and says for how long they slept.
-    fn watch<T>(&mut self, calls: impl FnOnce(&mut Self) -> T) -> (T, Duration) {
+    fn watch<T>(
+        &mut self,
+        calls: impl FnOnce(&mut Self) -> Result<T, LocalError>,
+    ) -> Result<(T, Duration), LocalError> {
         self.sleep_watch.iter().for_each(SleepWatch::begin_call);
-        (calls(self), self.sleep_watch.as_ref().map_or(Duration::ZERO, SleepWatch::end_call))
+        let began = Instant::now();
+        let done = calls(self).inspect_err(|_| self.lost += began.elapsed());
+        let asleep = self.sleep_watch.as_ref().map_or(Duration::ZERO, SleepWatch::end_call);
+        Ok((done?, asleep))
     }
 
     /// Calls that sleep use up no budget, and would hold the lane for as long as they like.
@@ -158,8 +175,8 @@ impl<E: Executor> Stopwatch<E> {
         // One stretch, since other threads may work between two quick calls too.
         let (start, before) = (self.clock.now(), timed.unchunked);
         while !timed.is_loaded && timed.is_running() && timed.unchunked < budget {
-            timed.is_loaded = self.executor.load(&mut timed.run)?;
-            timed.state = self.executor.state(&timed.run);
+            timed.is_loaded = self.executor.load(timed.run())?;
+            timed.state = self.executor.state(timed.run());
             timed.unchunked = before + (self.clock.now() - start);
             if self.has_overslept() {
                 break;
@@ -169,8 +186,8 @@ impl<E: Executor> Stopwatch<E> {
     }
 
     /// The run's work so far in steps of equal cost, or 0 if the executor has no such measure.
-    fn steps(&self, timed: &TimedRun<E::Run>) -> u64 {
-        if E::EVEN_UNITS { timed.units_done } else { self.executor.fuel(&timed.run).unwrap_or(0) }
+    fn steps(&self, timed: &mut TimedRun<E::Run>) -> u64 {
+        if E::EVEN_UNITS { timed.units_done } else { self.executor.fuel(timed.run()).unwrap_or(0) }
     }
 
     /// Runs up to `units` in chunks. It stops early when they are far costlier than the last ones.
@@ -187,9 +204,9 @@ impl<E: Executor> Stopwatch<E> {
         let mut before = start;
         while timed.units_done < end && (E::EVEN_UNITS || before - start <= 2 * budget) {
             let (units, steps_before) = (chunk.min(end - timed.units_done), self.steps(timed));
-            self.executor.advance(&mut timed.run, units)?;
+            self.executor.advance(timed.run(), units)?;
             timed.units_done += units;
-            timed.state = self.executor.state(&timed.run);
+            timed.state = self.executor.state(timed.run());
             let after = self.clock.now();
             if !timed.is_running() {
                 // It may have ended anywhere in the chunk, which therefore shows no speed.
@@ -254,11 +271,13 @@ impl<E: Executor> Stopwatch<E> {
 
     fn conclude(&mut self, timed: &mut TimedRun<E::Run>) -> Digest {
         timed.units_done = timed.units;
-        if timed.state == RunState::Invalid {
-            return other_than(timed.claimed);
-        }
         let start = self.clock.now();
-        let result = self.executor.result(&timed.run);
+        let result = match timed.state {
+            RunState::Invalid => other_than(timed.claimed),
+            _ => self.executor.result(timed.run()),
+        };
+        // A program can leave any amount of work to its finalizers.
+        timed.run = None;
         timed.unchunked += self.clock.now() - start;
         result
     }
@@ -280,13 +299,17 @@ impl<E: Executor> Meter for Stopwatch<E> {
         self.executor.test_block()
     }
 
+    fn take_losses(&mut self) -> Vec<Loss> {
+        let time_us = std::mem::take(&mut self.lost).as_micros() as u64;
+        Vec::from_iter((time_us > 0).then_some(Loss { block: None, time_us }))
+    }
+
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
         let start = self.clock.now();
-        let (run, asleep) = self.watch(|stopwatch| stopwatch.executor.begin(block));
-        let run = run?;
+        let (run, asleep) = self.watch(|stopwatch| stopwatch.executor.begin(block))?;
         Ok(TimedRun {
             state: self.executor.state(&run),
-            run,
+            run: Some(run),
             units: block.units,
             units_done: 0,
             claimed: block.result,
@@ -300,7 +323,7 @@ impl<E: Executor> Meter for Stopwatch<E> {
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
         let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
-        let (slice, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget));
-        Ok(Slice { asleep_us: self.lane_us(std::mem::take(&mut timed.asleep) + asleep), ..slice? })
+        let (slice, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget))?;
+        Ok(Slice { asleep_us: self.lane_us(std::mem::take(&mut timed.asleep) + asleep), ..slice })
     }
 }

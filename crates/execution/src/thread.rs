@@ -18,6 +18,9 @@ use tokio::sync::mpsc::{Sender, WeakSender};
 
 /// Votes go before execution when cores are short. The lane's readings do not suffer from that.
 pub(crate) const NICENESS: i32 = 5;
+/// How often an idle lane looks whether its worker has ended, and whether a new one is ready.
+const IDLE_WORKERS_LOOK: Duration = Duration::from_millis(500);
+const STARTING_WORKERS_LOOK: Duration = Duration::from_millis(10);
 
 /// The node's view of whatever executes blocks for it.
 pub trait Worker: Send {
@@ -49,8 +52,8 @@ pub fn spawn<E: Executor>(
     spawn_if_timeable(me, lanes, prepare, outputs)
 }
 
-/// Like [`spawn`], with each lane's executor in a worker process that `command` starts. They last
-/// no longer than the calling thread.
+/// Like [`spawn`], with each lane's executor in a worker process that `command` starts. A lane
+/// takes no blocks while its worker starts.
 pub fn spawn_isolated(
     me: ValidatorId,
     rules: Rules,
@@ -58,8 +61,7 @@ pub fn spawn_isolated(
     command: impl Fn() -> Command + Clone + Send + 'static,
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
-    let meters = (0..lanes.get()).map(|_| Isolated::start(command.clone()));
-    let meters = meters.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+    let meters = Isolated::for_lanes(lanes, command).map_err(io::Error::other)?;
     let prepare = |place: Place| {
         let (meter, rules) = (meters[place.index()].clone(), rules.clone());
         move || Supervised { lane: Lane::at(place, meter.clone(), rules), meter }
@@ -99,6 +101,10 @@ impl Runner for Supervised {
     fn figures(&self) -> LaneFigures {
         self.meter.complete(self.lane.figures())
     }
+
+    fn longest_rest(&self) -> Option<Duration> {
+        Some(if self.lane.is_ready() { IDLE_WORKERS_LOOK } else { STARTING_WORKERS_LOOK })
+    }
 }
 
 /// Like [`spawn`], for something that wraps a [`Lane`]. What `prepare` returns builds it on the
@@ -120,15 +126,17 @@ fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
     let (mailbox, stats) = (Arc::new(Mailbox::new(lanes)), Arc::<LaneStats>::default());
+    let places = Vec::from_iter(Place::all(lanes));
     let handle = Lanes {
         me,
         count: lanes,
         latest: None,
+        place: places[0].clone(),
         mailbox: Lease(mailbox.clone()),
         outputs: outputs.downgrade(),
         stats: stats.clone(),
     };
-    for place in Place::all(lanes) {
+    for place in places {
         let (index, mailbox) = (place.index(), Lease(mailbox.clone()));
         let (build, outputs, stats) = (prepare(place), outputs.clone(), stats.clone());
         stats.publish(index, LaneFigures { lanes: 1, ..LaneFigures::default() });
@@ -148,7 +156,7 @@ fn drive(
     stats: &LaneStats,
 ) {
     let (mut idle, mut timetable) = (true, Timetable::new(Instant::now()));
-    while let Some(news) = mailbox.0.take(index, idle) {
+    while let Some(news) = mailbox.0.take(index, idle, lane.longest_rest()) {
         if let Some((agenda, posted)) = news {
             timetable.note_agenda(posted);
             lane.observe(agenda);
@@ -196,10 +204,16 @@ impl Mailbox {
     }
 
     /// `None` once closed.
-    fn take(&self, lane: usize, wait: bool) -> Option<Option<(Agenda, Instant)>> {
+    fn take(
+        &self,
+        lane: usize,
+        wait: bool,
+        longest: Option<Duration>,
+    ) -> Option<Option<(Agenda, Instant)>> {
         let empty = |post: &mut Post| wait && post.agendas[lane].is_none() && !post.closed;
-        let post = self.changed.wait_while(self.lock(), empty);
-        let mut post = post.expect("nothing panics under this lock");
+        let post =
+            self.changed.wait_timeout_while(self.lock(), longest.unwrap_or(Duration::MAX), empty);
+        let (mut post, _) = post.expect("nothing panics under this lock");
         (!post.closed).then(|| post.agendas[lane].take())
     }
 }
@@ -218,6 +232,7 @@ pub struct Lanes {
     pub(crate) me: ValidatorId,
     count: LaneCount,
     latest: Option<Agenda>,
+    pub(crate) place: Place,
     mailbox: Lease,
     /// Weak, since the channel must close with the lanes.
     pub(crate) outputs: WeakSender<Output>,

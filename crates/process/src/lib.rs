@@ -4,9 +4,11 @@ mod ending;
 mod following;
 mod heap;
 mod logs;
+mod relay;
 
 pub use ending::exit_soon;
 pub use logs::{LogFormat, LogWriter, init_logs};
+pub use relay::Relay;
 pub use tracing::Level;
 
 use anyhow::Context;

@@ -3,10 +3,20 @@
 //! A [`Fetcher`] stands between the node and its lanes, and shows them a duty only when its data is
 //! there. So no lane waits, and no fetch is timed. Its `Stock` makes the decisions.
 
+mod call;
 mod fetcher;
+mod isolated;
+mod need;
+mod places;
+mod process;
 mod stock;
+#[cfg(test)]
+mod tests;
 
-pub use fetcher::{Fetcher, LONGEST_FETCH, is_data_thread};
+pub use call::{LONGEST_FETCH, is_data_thread};
+pub use fetcher::Fetcher;
+pub use isolated::IsolatedSource;
+pub use process::serve_source;
 
 use crate::LocalError;
 use lattice_protocol::{Block, Digest, ValidatorId};
@@ -15,8 +25,8 @@ use std::convert::Infallible;
 /// Brings blocks' data to where [`Executor::begin`](crate::Executor::begin) finds it, such as a
 /// folder. A block's `salt` names its data.
 ///
-/// It works on threads of the node, since all the CPU time of a worker counts as some block's. A
-/// panic on those threads counts as an error.
+/// It works in a process of its own, since all the CPU time of a worker counts as some block's. A call's
+/// panic, crash or hang counts as an error.
 pub trait DataSource: Send + Sync + 'static {
     /// Gets the block's data, checks it against the salt, and stores it. If a sound copy is there
     /// already, it only says so. After an error it is called again.

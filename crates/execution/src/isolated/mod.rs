@@ -4,21 +4,27 @@
 
 mod process;
 mod serve;
+mod starter;
 mod supervisor;
 mod suspects;
+mod wear;
 mod wire;
 
 pub use serve::serve;
 
-use crate::{LaneFigures, LocalError, Meter, Slice};
-use lattice_protocol::Block;
+use crate::{LaneFigures, LocalError, Loss, Meter, Slice, child::START_LIMIT};
+use lattice_protocol::{Block, BlockRef, LaneCount};
 use serde::{Deserialize, Serialize};
+use starter::Starter;
 use std::{
     process::Command,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, Instant},
 };
 use supervisor::{Supervisor, Ticket};
+
+/// Wrong settings show within this time. A node that has waited so long votes without its workers.
+const FIRST_START_AWAITED: Duration = Duration::from_secs(2);
 
 /// The block has crashed the executor twice or hung it in a short call, and will not be run here again. That may
 /// be this machine's fault, so it is a reason to pass and never to object.
@@ -66,11 +72,38 @@ pub struct IsolatedRun {
 }
 
 impl Isolated {
-    /// Starts a worker, and waits until its executor has run a probe. `command` must lead to
-    /// [`serve`]. The kernel ends a worker with the thread that started it.
+    /// Starts a worker, and waits until its executor has run a probe. Its calls wait likewise for any
+    /// later one. `command` must lead to [`serve`].
     pub fn start(command: impl Fn() -> Command + Send + 'static) -> Result<Self, LocalError> {
-        let supervisor = Supervisor::start(Box::new(command))?;
-        Ok(Self { supervisor: Arc::new(Mutex::new(supervisor)) })
+        let mut supervisor = Supervisor::new(Starter::new(Box::new(command)), Arc::default());
+        supervisor.has_worker_within(START_LIMIT)?;
+        supervisor.is_patient = true;
+        Ok(Self::of(supervisor))
+    }
+
+    /// Starts a worker for each lane, side by side. It fails only if all of them soon do.
+    pub fn for_lanes(
+        lanes: LaneCount,
+        command: impl Fn() -> Command + Clone + Send + 'static,
+    ) -> Result<Vec<Self>, LocalError> {
+        let (suspects, began) = (Arc::default(), Instant::now());
+        let new =
+            |_| Supervisor::new(Starter::new(Box::new(command.clone())), Arc::clone(&suspects));
+        let mut all = Vec::from_iter((0..lanes.get()).map(new));
+        let begun = Vec::from_iter(all.iter_mut().map(|it| it.has_worker_within(Duration::ZERO)));
+        let mut outcome = Ok(true);
+        for (supervisor, begun) in all.iter_mut().zip(begun) {
+            let patience = FIRST_START_AWAITED.saturating_sub(began.elapsed());
+            outcome = begun.and_then(|_| supervisor.has_worker_within(patience));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome.map(|_| all.into_iter().map(Self::of).collect())
+    }
+
+    fn of(supervisor: Supervisor) -> Self {
+        Self { supervisor: Arc::new(Mutex::new(supervisor)) }
     }
 
     /// A lane's figures, with what only its workers can tell.
@@ -95,7 +128,28 @@ impl Meter for Isolated {
     }
 
     fn limit_calls(&mut self, time_us: u64) {
-        self.supervisor().call_limit = Duration::from_micros(time_us);
+        self.supervisor().limits = Duration::from_micros(time_us).into();
+    }
+
+    fn allow_sleep(&mut self, time_us: u64) {
+        let limit = &mut self.supervisor().limits.asleep;
+        *limit = Duration::from_micros(time_us).max(*limit);
+    }
+
+    fn is_ready(&mut self) -> bool {
+        self.supervisor().is_ready()
+    }
+
+    fn take_losses(&mut self) -> Vec<Loss> {
+        std::mem::take(&mut self.supervisor().losses)
+    }
+
+    fn may_be_worn(&mut self, block: BlockRef, has_waited: bool) -> bool {
+        self.supervisor().may_be_worn(block, has_waited)
+    }
+
+    fn renew(&mut self, block: BlockRef) {
+        self.supervisor().renew(block);
     }
 
     fn holds_memory(&mut self) -> bool {

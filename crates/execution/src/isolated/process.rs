@@ -2,22 +2,31 @@
 
 use super::{
     Cause,
-    wire::{Answer, Reply, Request, WorkerSocket},
+    wire::{Answer, Reply, Request},
 };
-use crate::procfs;
-use rustix::{
-    net::sockopt::{Timeout, set_socket_timeout},
-    process::{Pid, Signal, kill_process_group},
-};
+use crate::{child::Child, procfs, socket::PacketSocket};
+use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use std::{
     io::{self, ErrorKind},
-    os::unix::process::CommandExt,
-    process::{Child, Command},
+    process::Command,
     time::Duration,
 };
 
 /// How often a worker that has not answered is looked at. Ordinary calls end sooner.
-const LOOK: Duration = Duration::from_millis(100);
+pub const LOOK: Duration = Duration::from_millis(100);
+
+/// Time in which a worker waits for a core, or in which the whole machine is paused, is neither.
+#[derive(Clone, Copy, Default)]
+pub struct CallTime {
+    pub computing: Duration,
+    pub asleep: Duration,
+}
+
+impl From<Duration> for CallTime {
+    fn from(each: Duration) -> Self {
+        Self { computing: each, asleep: each }
+    }
+}
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the executor {cause}: {detail}")]
@@ -28,32 +37,42 @@ pub struct Death {
     pub detail: String,
 }
 
+impl Death {
+    /// A hang outside a run's own calls may be the executor's doing, so it gets a crash's second try.
+    pub fn during(self, request: &Request) -> Self {
+        let detail = match (self.cause, request) {
+            (Cause::Hang, Request::Settle) => "its threads worked on and on".into(),
+            (Cause::Hang, Request::Probe) => format!("in a probe, {}", self.detail),
+            _ => return self,
+        };
+        Self { cause: Cause::Abort, detail, ..self }
+    }
+}
+
 /// Dropping it ends the worker, and all that the worker has started.
 pub struct Process {
     child: Child,
-    line: WorkerSocket,
-    is_ended: bool,
+    pub line: PacketSocket,
     pub cpu_ns: u64,
+    /// What the looks at the latest call have seen.
+    pub spent: CallTime,
 }
 
 impl Process {
-    pub fn start(mut command: Command) -> io::Result<Self> {
-        let (line, theirs) = WorkerSocket::pair()?;
+    pub fn start(command: Command) -> io::Result<Self> {
+        let (child, line) = Child::start(command)?;
         set_socket_timeout(&line.0, Timeout::Recv, Some(LOOK))?;
-        // In a group of its own, it does not get the Ctrl-C that is meant for the node.
-        let child = command.stdin(theirs).process_group(0).spawn()?;
-        Ok(Self { child, line, is_ended: false, cpu_ns: 0 })
+        Ok(Self { child, line, cpu_ns: 0, spent: CallTime::default() })
     }
 
-    pub fn call(&mut self, request: &Request, limit: Duration) -> Result<Reply, Death> {
+    pub fn call(&mut self, request: &Request, limits: CallTime) -> Result<Reply, Death> {
         self.line.send(request).map_err(|_| self.autopsy())?;
-        self.await_reply(limit)
+        self.await_reply(limits)
     }
 
-    /// The worker may compute for `limit`, and sleep for as long. Time in which it waits for a
-    /// core, or in which the whole machine is paused, is neither.
-    pub fn await_reply(&mut self, limit: Duration) -> Result<Reply, Death> {
-        let (mut first_look, mut slept) = (None, Duration::ZERO);
+    pub fn await_reply(&mut self, limits: CallTime) -> Result<Reply, Death> {
+        let mut first_look = None;
+        self.spent = CallTime::default();
         loop {
             match self.line.receive::<Answer>() {
                 Ok((Reply::Panicked(detail), _)) => {
@@ -67,49 +86,32 @@ impl Process {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 Err(_) => return Err(self.autopsy()),
             }
-            let pid = self.child.id();
+            let (pid, spent) = (self.child.id, &mut self.spent);
             let is_runnable = procfs::runnable_threads(pid).is_ok_and(|threads| threads > 0);
             let cpu = procfs::cpu_time(pid).unwrap_or_default();
             self.cpu_ns = self.cpu_ns.max(cpu.as_nanos() as u64);
-            slept += if is_runnable { Duration::ZERO } else { LOOK };
-            let computed = cpu.saturating_sub(*first_look.get_or_insert(cpu));
-            let spent = [("computed", computed), ("slept", slept)];
-            if let Some((how, _)) = spent.into_iter().find(|&(_, time)| time > limit) {
-                if procfs::is_stopped(pid) {
-                    let detail = format!("its worker was stopped for over {limit:.1?}");
-                    return Err(Death { cause: Cause::Abort, has_computed: false, detail });
-                }
-                let detail = format!("one call {how} for over {limit:.1?}");
-                return Err(Death { cause: Cause::Hang, detail, has_computed: computed > limit });
-            }
+            spent.asleep += if is_runnable { Duration::ZERO } else { LOOK };
+            spent.computing = cpu.saturating_sub(*first_look.get_or_insert(cpu));
+            let has_computed = spent.computing > limits.computing;
+            let (cause, detail) = if has_computed {
+                (Cause::Hang, format!("one call computed for over {:.1?}", limits.computing))
+            } else if spent.asleep <= limits.asleep {
+                continue;
+            } else if procfs::is_stopped(pid) {
+                (Cause::Abort, format!("its worker was stopped for over {:.1?}", limits.asleep))
+            } else {
+                (Cause::Hang, format!("one call slept for over {:.1?}", limits.asleep))
+            };
+            return Err(Death { cause, detail, has_computed });
         }
     }
 
-    pub fn data_bytes(&self) -> Option<u64> {
-        procfs::data_bytes(self.child.id())
+    pub fn data_bytes(&self) -> u64 {
+        procfs::data_bytes(self.child.id).unwrap_or(0)
     }
 
-    fn autopsy(&mut self) -> Death {
-        let ended = self.end();
-        Death {
-            cause: Cause::Abort,
-            has_computed: false,
-            detail: format!("its worker ended with {ended}"),
-        }
-    }
-
-    /// A worker that is already dying keeps its own exit status.
-    fn end(&mut self) -> String {
-        // The group's number cannot pass to another while its leader has not been waited for.
-        if !std::mem::replace(&mut self.is_ended, true) {
-            _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
-        }
-        self.child.wait().map_or_else(|error| error.to_string(), |status| status.to_string())
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.end();
+    pub fn autopsy(&mut self) -> Death {
+        let detail = format!("its worker ended with {}", self.child.end());
+        Death { cause: Cause::Abort, has_computed: false, detail }
     }
 }

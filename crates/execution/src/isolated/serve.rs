@@ -1,16 +1,17 @@
-//! The worker's side: it confines itself, and then times its executor for one lane.
+//! The worker's side: it times its executor for one lane.
 
-use super::wire::{Reply, Request, RunId, WorkerSocket, clipped};
+use super::wire::{Reply, Request, RunId, Started};
 use crate::{
-    Clock, CpuShare, Executor, LocalError, Meter, Stopwatch, panics::caught, procfs,
-    thread::NICENESS,
+    Clock, CpuShare, Executor, LocalError, Meter, Stopwatch,
+    child::serve_as_child,
+    panics::caught,
+    procfs,
+    socket::{PacketSocket, clipped},
 };
-use rustix::process::{self, Resource, Rlimit, Signal};
 use std::{
     collections::HashMap,
-    fs::{self, File},
     io::{self, ErrorKind},
-    os::fd::AsFd,
+    mem::ManuallyDrop,
     thread,
     time::Duration,
 };
@@ -22,37 +23,14 @@ const LOOKS_BEFORE_A_PROBE: usize = 25;
 
 /// Serves the lane whose [`Isolated`](super::Isolated) started this process, until it is gone.
 pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
-    let mut line = WorkerSocket(io::stdin().as_fd().try_clone_to_owned()?.into());
-    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
-    confine(E::MEMORY_LIMIT)?;
-    // This fails if the node died too early for the kernel to be told to end the worker with it.
-    answer(&mut line, Reply::Done)?;
-    let work = || Desk::new(executor())?.work(&mut line);
-    caught(work).unwrap_or_else(|text| answer(&mut line, Reply::Panicked(clipped(text))))
+    serve_as_child(c"lattice-worker", E::MEMORY_LIMIT, |mut line| {
+        // A destructor could hang, and hide a panic or keep the process beyond its node.
+        let work = || ManuallyDrop::new(Desk::new(executor())?).work(&mut line);
+        caught(work).unwrap_or_else(|text| answer(&mut line, Reply::Panicked(clipped(text))))
+    })
 }
 
-fn confine(memory_limit: u64) -> io::Result<()> {
-    process::set_parent_process_death_signal(Some(Signal::KILL))?;
-    rustix::thread::set_name(c"lattice-worker")?;
-    // Unlike a limit on address space, this lets a virtual machine reserve guard regions.
-    lower(Resource::Data, memory_limit)?;
-    // Hostile blocks could otherwise fill the disk.
-    lower(Resource::Core, 0)?;
-    let nodes_niceness = process::getpriority_process(process::getppid())?;
-    let niceness = process::getpriority_process(None)?.max(nodes_niceness + NICENESS);
-    process::setpriority_process(None, niceness)?;
-    if let Err(error) = fs::write("/proc/self/oom_score_adj", "1000") {
-        tracing::warn!(%error, "if memory runs out, the kernel may end the node before its worker");
-    }
-    Ok(())
-}
-
-fn lower(resource: Resource, limit: u64) -> io::Result<()> {
-    let limit = Some(process::getrlimit(resource).current.map_or(limit, |old| old.min(limit)));
-    Ok(process::setrlimit(resource, Rlimit { current: limit, maximum: limit })?)
-}
-
-fn answer(line: &mut WorkerSocket, reply: Reply) -> io::Result<()> {
+fn answer(line: &mut PacketSocket, reply: Reply) -> io::Result<()> {
     line.send(&(reply, Clock::Process.now().as_nanos() as u64))
 }
 
@@ -87,11 +65,14 @@ impl<E: Executor> Desk<E> {
         Ok(Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO })
     }
 
-    fn work(mut self, line: &mut WorkerSocket) -> io::Result<()> {
+    fn work(&mut self, line: &mut PacketSocket) -> io::Result<()> {
         // What the executor does in the background as it starts is no block's work.
         settle(usize::MAX)?;
         let (probe_ns, test_block) = (self.stopwatch.probe(), self.stopwatch.test_block());
-        answer(line, Reply::Started { probe_ns, test_block, memory_limit: E::MEMORY_LIMIT })?;
+        answer(
+            line,
+            Reply::Started(Started { probe_ns, test_block, memory_limit: E::MEMORY_LIMIT }),
+        )?;
         loop {
             match line.receive() {
                 Ok(request) => {
@@ -131,7 +112,11 @@ impl<E: Executor> Desk<E> {
                 });
             }
             Request::End(id) => _ = self.runs.remove(&id),
-            Request::Settle => _ = settle(usize::MAX)?,
+            Request::Settle => {
+                settle(usize::MAX)?;
+                let time_us = helpers_time().saturating_sub(self.counted).as_micros() as u64;
+                return Ok(Reply::Settled { time_us });
+            }
         }
         Ok(Reply::Done)
     }

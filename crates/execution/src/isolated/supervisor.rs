@@ -1,50 +1,71 @@
-//! Keeps a lane supplied with a worker, and decides which block is to blame when one ends.
+//! Keeps a lane supplied with a worker, and decides which block is to blame for what goes wrong there.
 
 use super::{
-    Cause, Crash, RunLost,
-    process::{Death, Process},
+    Crash, RunLost,
+    process::{CallTime, Death, Process},
+    starter::Starter,
     suspects::Suspects,
+    wear::Wear,
     wire::{Reply, Request, RunId},
 };
-use crate::{LaneFigures, LocalError, Slice};
+use crate::{Fault, LaneFigures, LocalError, Loss, Slice, child::START_LIMIT};
 use lattice_protocol::{Block, BlockRef};
 use std::{
     collections::BTreeSet,
-    process::Command,
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
-/// For building the executor, which may load a chain's state, until its threads rest.
-const START_LIMIT: Duration = Duration::from_secs(300);
 /// Until the lane knows its machine's speed.
 const FIRST_CALL_LIMIT: Duration = Duration::from_secs(12);
-/// Runs that hold under this part of the memory limit are not why another fails.
-const NEGLIGIBLE_PART: u64 = 64;
+/// The contract allows a call so much, and one that sleeps for no longer is no loss.
+const LONGEST_SOUND_CALL: Duration = Duration::from_millis(200);
+/// A block that has computed past the limit gets this part of it in its second try, whose calls are
+/// shorter still. Two whole hangs would take longer than a shard has between its blocks.
+const SECOND_TRYS_PART: u32 = 8;
 /// How long `status` warns of a crash.
 const WARNING_TIME: Duration = Duration::from_secs(600);
+/// A lane that has no worker for this long shows a fault.
+const LONGEST_SOUND_START: Duration = Duration::from_secs(60);
 
 /// A run's address.
 #[derive(Clone, Copy)]
 pub struct Ticket {
     run: RunId,
     block: BlockRef,
+    /// Without its test block a lane could find no block invalid, so nothing is laid on that.
+    is_test: bool,
     has_long_calls: bool,
 }
 
+fn blamed(ticket: Option<Ticket>) -> Option<BlockRef> {
+    ticket.filter(|it| !it.is_test).map(|it| it.block)
+}
+
+struct Worker {
+    process: Process,
+    wear: Wear,
+    runs: BTreeSet<RunId>,
+    /// The run that it served last, even if that has ended, until its threads have come to rest.
+    served: Option<Ticket>,
+}
+
 pub struct Supervisor {
-    command: Box<dyn Fn() -> Command + Send>,
-    worker: Option<Process>,
-    pub call_limit: Duration,
+    starter: Starter,
+    worker: Option<Worker>,
+    /// Since when it has had its worker, or has had none.
+    since: Instant,
+    /// The block that has cost it its worker.
+    culprit: Option<BlockRef>,
+    /// Whether a call waits for a new worker, where it would fail with [`RunLost`].
+    pub is_patient: bool,
+    pub limits: CallTime,
     pub test_block: Option<Block>,
     runs_begun: RunId,
     probe_ns: u32,
-    /// Those that the worker has.
-    runs: BTreeSet<RunId>,
-    /// The run that the worker served last, even if it has ended.
-    served: Option<Ticket>,
-    /// The most memory that the worker has while its runs hold next to none.
-    idle_bytes: u64,
-    suspects: Suspects,
+    /// A validator's lanes share them, since a lane without a worker leaves its blocks to the others.
+    suspects: Arc<Mutex<Suspects>>,
+    pub losses: Vec<Loss>,
     deaths: u64,
     pub last_death: Option<Death>,
     last_crash: Option<(Crash, Instant)>,
@@ -53,25 +74,54 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn start(command: Box<dyn Fn() -> Command + Send>) -> Result<Self, LocalError> {
-        let mut supervisor = Self {
-            command,
+    pub fn new(starter: Starter, suspects: Arc<Mutex<Suspects>>) -> Self {
+        Self {
+            starter,
             worker: None,
-            call_limit: FIRST_CALL_LIMIT,
+            since: Instant::now(),
+            culprit: None,
+            is_patient: false,
+            limits: FIRST_CALL_LIMIT.into(),
             test_block: None,
             runs_begun: 0,
             probe_ns: 0,
-            runs: BTreeSet::new(),
-            served: None,
-            idle_bytes: 0,
-            suspects: Suspects::default(),
+            suspects,
+            losses: Vec::new(),
             deaths: 0,
             last_death: None,
             last_crash: None,
             past_cpu_ns: 0,
-        };
-        supervisor.worker()?;
-        Ok(supervisor)
+        }
+    }
+
+    /// Starts one if there is none, and says whether it is ready within `patience`.
+    pub fn has_worker_within(&mut self, patience: Duration) -> Result<bool, LocalError> {
+        if self.worker.is_none()
+            && let Some((process, started, time)) = self.starter.look(patience)?
+        {
+            let wear = Wear::new(process.data_bytes(), started.memory_limit, time);
+            (self.probe_ns, self.test_block) = (started.probe_ns, started.test_block);
+            self.worker = Some(Worker { process, wear, runs: BTreeSet::new(), served: None });
+            self.since = Instant::now();
+            if let Some(block) = self.culprit.take() {
+                self.lose(Some(block), time);
+            }
+        }
+        Ok(self.worker.is_some())
+    }
+
+    pub fn is_ready(&mut self) -> bool {
+        // Found only by the next call, its end would be laid on a block that it never saw.
+        if let Some(worker) = self.worker.as_mut().filter(|it| it.process.line.is_closed()) {
+            let death = worker.process.autopsy();
+            self.bury(&death, self.under_way());
+        }
+        self.has_worker_within(Duration::ZERO).unwrap_or_else(|error| {
+            if self.starter.failures.is_power_of_two() {
+                tracing::error!(%error, "a lane runs no blocks until its worker starts");
+            }
+            false
+        })
     }
 
     /// If the worker cannot give one, the last is the best guess. No block is timed meanwhile.
@@ -85,135 +135,167 @@ impl Supervisor {
     }
 
     pub fn holds_memory(&self) -> bool {
-        let bytes = self.worker.as_ref().and_then(Process::data_bytes);
-        !self.runs.is_empty() && bytes.is_some_and(|bytes| bytes > self.idle_bytes)
+        let holds = |it: &Worker| !it.runs.is_empty() && it.wear.has_grown(it.process.data_bytes());
+        self.worker.as_ref().is_some_and(holds)
+    }
+
+    pub fn may_be_worn(&self, block: BlockRef, has_waited: bool) -> bool {
+        let is_worn = |Worker { wear, process, runs, .. }: &Worker| {
+            (runs.is_empty() && wear.is_filling_up(process.data_bytes()))
+                || (has_waited && wear.may_explain(block, self.since.elapsed()))
+        };
+        !self.suspects().has_had_new_worker(block) && self.worker.as_ref().is_some_and(is_worn)
+    }
+
+    pub fn renew(&mut self, block: BlockRef) {
+        let BlockRef { shard, slot, .. } = block;
+        tracing::warn!(shard, slot, "the executor fails on a block; trying it in a new worker");
+        self.suspects().note_new_worker(block);
+        self.dismiss(Some(block));
     }
 
     pub fn begin(&mut self, block: &Block) -> Result<Ticket, LocalError> {
-        let ticket =
-            Ticket { run: self.runs_begun, block: block.reference(), has_long_calls: false };
-        if let Some(fatal) = self.suspects.finding_on(ticket.block) {
-            return Err(fatal.into());
-        }
+        let (run, is_test) = (self.runs_begun, Some(*block) == self.test_block);
+        let ticket = Ticket { run, block: block.reference(), is_test, has_long_calls: false };
         // The lane makes room after an error. A death would cost all runs, and count against it.
-        if self.suspects.needs_room(ticket.block) && self.holds_memory() {
+        if self.suspects().needs_room(ticket.block) && self.holds_memory() {
             return Err("other runs hold the memory that it may need".into());
         }
         self.runs_begun += 1;
         self.leave_for(ticket);
-        self.served = Some(ticket);
-        let keeps_calls_short = self.suspects.has_hung(ticket.block);
-        self.ask(
-            &Request::Begin { run: ticket.run, block: *block, keeps_calls_short },
-            Some(ticket),
-        )?;
-        self.runs.insert(ticket.run);
+        if let Some(fatal) = self.suspects().finding_on(ticket.block) {
+            return Err(fatal.into());
+        }
+        let keeps_calls_short = self.suspects().has_hung(ticket.block);
+        self.ask(&Request::Begin { run, block: *block, keeps_calls_short }, Some(ticket))?;
+        self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
         Ok(ticket)
     }
 
     pub fn run(&mut self, ticket: &mut Ticket, budget_us: u64) -> Result<Slice, LocalError> {
         self.leave_for(*ticket);
-        if !self.runs.contains(&ticket.run) {
-            return Err(RunLost.into());
+        self.worker.as_ref().filter(|it| it.runs.contains(&ticket.run)).ok_or(RunLost)?;
+        let reply = self.ask(&Request::Run { run: ticket.run, budget_us }, Some(*ticket))?;
+        let Reply::Ran { mut slice, has_long_calls } = reply else {
+            return Err(format!("the worker answered out of turn: {reply:?}").into());
+        };
+        ticket.has_long_calls = has_long_calls;
+        if slice.result.is_some() {
+            slice.time_us += self.settle(Some(*ticket))?;
+            self.suspects().note_success(ticket.block);
+            self.worker.as_mut().ok_or(RunLost)?.wear.note_result();
         }
-        self.served = Some(*ticket);
-        match self.ask(&Request::Run { run: ticket.run, budget_us }, Some(*ticket))? {
-            Reply::Ran { slice, has_long_calls } => {
-                ticket.has_long_calls = has_long_calls;
-                if slice.result.is_some() {
-                    self.suspects.note_success(ticket.block);
-                }
-                Ok(slice)
-            }
-            other => Err(format!("the worker answered out of turn: {other:?}").into()),
-        }
+        Ok(slice)
     }
 
-    /// It waits, so that a hang in the run's destructor is not laid on the next block.
+    /// It waits, so that a hang in an unfinished run's destructor is not laid on the next block.
     pub fn end(&mut self, ticket: &Ticket) {
-        if self.runs.remove(&ticket.run) {
+        if self.worker.as_mut().is_some_and(|it| it.runs.remove(&ticket.run)) {
             _ = self.ask(&Request::End(ticket.run), Some(*ticket));
         }
     }
 
     /// One block's threads must not work in another's time, and it is to blame if they never rest.
     fn leave_for(&mut self, next: Ticket) {
-        let under_way = self.under_way();
-        if self.served.take_if(|served| served.run != next.run).is_some() {
-            _ = self.ask(&Request::Settle, under_way);
+        let served = self.worker.as_ref().and_then(|worker| worker.served);
+        if served.is_some_and(|served| served.run != next.run) {
+            _ = self.settle(served);
+        }
+    }
+
+    /// Waits for the executor's threads to rest, and gives the time that their run has yet to report.
+    fn settle(&mut self, about: Option<Ticket>) -> Result<u64, LocalError> {
+        match self.ask(&Request::Settle, about)? {
+            Reply::Settled { time_us } => Ok(time_us),
+            other => Err(format!("the worker answered out of turn: {other:?}").into()),
         }
     }
 
     fn under_way(&self) -> Option<Ticket> {
-        self.served.filter(|served| self.runs.contains(&served.run))
+        let worker = self.worker.as_ref()?;
+        worker.served.filter(|served| worker.runs.contains(&served.run))
     }
 
     pub fn complete(&self, figures: LaneFigures) -> LaneFigures {
         let recent = self.last_crash.filter(|(_, at)| at.elapsed() < WARNING_TIME);
+        let is_stuck = self.worker.is_none() && self.since.elapsed() > LONGEST_SOUND_START;
+        let fault = (is_stuck || self.starter.failures > 0).then_some(Fault::Executor);
         LaneFigures {
-            cpu_ns: self.past_cpu_ns + self.worker.as_ref().map_or(0, |worker| worker.cpu_ns),
+            cpu_ns: self.past_cpu_ns + self.worker.as_ref().map_or(0, |it| it.process.cpu_ns),
             crashes: self.deaths,
             last_crash: recent.map(|(crash, _)| crash),
+            fault: figures.fault.or(fault),
             ..figures
         }
     }
 
-    /// Starts one if there is none.
-    fn worker(&mut self) -> Result<&mut Process, LocalError> {
-        if let Some(worker) = self.worker.take() {
-            return Ok(self.worker.insert(worker));
-        }
-        let start = || -> Result<_, LocalError> {
-            let mut worker = Process::start((self.command)())?;
-            worker.await_reply(START_LIMIT)?;
-            match worker.await_reply(START_LIMIT)? {
-                Reply::Started { probe_ns, test_block, memory_limit } => {
-                    Ok((worker, probe_ns, test_block, memory_limit))
-                }
-                other => Err(format!("it answered out of turn: {other:?}").into()),
-            }
-        };
-        let (worker, probe_ns, test_block, memory_limit) =
-            start().map_err(|error| format!("cannot start the executor's worker: {error}"))?;
-        (self.probe_ns, self.test_block) = (probe_ns, test_block);
-        self.idle_bytes = worker.data_bytes().unwrap_or(0) + memory_limit / NEGLIGIBLE_PART;
-        Ok(self.worker.insert(worker))
+    fn suspects(&self) -> MutexGuard<'_, Suspects> {
+        self.suspects.lock().expect("nothing panics under this lock")
     }
 
+    /// The one way into a worker that has started.
     fn ask(&mut self, request: &Request, about: Option<Ticket>) -> Result<Reply, LocalError> {
-        let limit = self.call_limit;
-        match self.worker()?.call(request, limit) {
-            Ok(Reply::Failed(error)) => Err(error.into()),
-            Ok(reply) => Ok(reply),
-            // The threads may have been the executor's own, so this gets a second try.
-            Err(Death { cause: Cause::Hang, .. }) if matches!(request, Request::Settle) => {
-                let detail = format!("its threads worked on for over {limit:.1?}");
-                Err(self.bury(&Death { cause: Cause::Abort, has_computed: false, detail }, about))
-            }
-            Err(death) => Err(self.bury(&death, about)),
+        if self.is_patient {
+            self.has_worker_within(START_LIMIT)?;
         }
+        let mut limits = self.limits;
+        if about.is_some_and(|it| self.suspects().has_overrun(it.block)) {
+            limits.computing = (limits.computing / SECOND_TRYS_PART).max(LONGEST_SOUND_CALL);
+        }
+        let (worker, began) = (self.worker.as_mut().ok_or(RunLost)?, Instant::now());
+        let is_timed = matches!(request, Request::Begin { .. } | Request::Run { .. });
+        let is_settling = matches!(request, Request::Settle);
+        if is_timed || is_settling {
+            worker.served = about.filter(|_| is_timed);
+        }
+        let error = match worker.process.call(request, limits) {
+            Ok(Reply::Failed(error)) => {
+                about.inspect(|it| worker.wear.note_failure(it.block));
+                error.into()
+            }
+            Ok(reply) => {
+                let CallTime { computing, asleep } = worker.process.spent;
+                let untimed = if is_timed { asleep } else { asleep + computing };
+                if untimed > LONGEST_SOUND_CALL {
+                    self.lose(blamed(about), untimed);
+                }
+                return Ok(reply);
+            }
+            Err(death) => {
+                // A run that has ended answers only for threads that it has left at work.
+                let has_ended = |it: &Ticket| is_settling && !worker.runs.contains(&it.run);
+                let under = about.filter(|it| death.has_computed || !has_ended(it));
+                self.bury(&death.during(request), under)
+            }
+        };
+        self.lose(blamed(about), began.elapsed());
+        Err(error)
+    }
+
+    fn lose(&mut self, block: Option<BlockRef>, time: Duration) {
+        self.losses.push(Loss { block, time_us: time.as_micros() as u64 });
+    }
+
+    /// Ends the worker, and gives the runs that it had.
+    fn dismiss(&mut self, culprit: Option<BlockRef>) -> BTreeSet<RunId> {
+        (self.culprit, self.since) = (culprit, Instant::now());
+        let Some(Worker { process, runs, .. }) = self.worker.take() else { return <_>::default() };
+        self.past_cpu_ns += process.cpu_ns;
+        runs
     }
 
     fn bury(&mut self, death: &Death, under: Option<Ticket>) -> LocalError {
-        self.past_cpu_ns += self.worker.take().map_or(0, |worker| worker.cpu_ns);
-        (self.deaths, self.served) = (self.deaths + 1, None);
-        self.last_death = Some(death.clone());
-        let lost = std::mem::take(&mut self.runs);
+        let lost = self.dismiss(blamed(under));
+        (self.deaths, self.last_death) = (self.deaths + 1, Some(death.clone()));
         let (cause, detail) = (death.cause, death.detail.as_str());
-        // Without its test block a lane could find no block invalid, so nothing bans that.
-        let test_block = self.test_block.map(|block| block.reference());
-        let Some(Ticket { run, block, has_long_calls }) =
-            under.filter(|it| Some(it.block) != test_block)
-        else {
+        let Some(Ticket { run, block, has_long_calls, is_test: false }) = under else {
             tracing::warn!(detail, "the executor {cause} outside any block; restarting its worker");
             return RunLost.into();
         };
         let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
         let was_alone = lost.iter().all(|&other| other == run);
-        if let Some(fatal) =
-            self.suspects.note_death(block, cause, was_alone, has_long_calls && death.has_computed)
-        {
+        if let Some(fatal) = self.suspects().note_death(block, death, was_alone, has_long_calls) {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
             return fatal.into();
         }

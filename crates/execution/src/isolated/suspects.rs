@@ -1,6 +1,6 @@
 //! Which blocks are to blame for the ends of workers.
 
-use super::{Cause, Fatal};
+use super::{Cause, Fatal, process::Death};
 use lattice_protocol::BlockRef;
 use std::collections::VecDeque;
 
@@ -9,16 +9,19 @@ const REMEMBERED: usize = 1024;
 /// Even beside other runs, which may have taken its memory each time.
 const MOST_DEATHS: u8 = 4;
 
-struct Suspect {
-    block: BlockRef,
+#[derive(Clone, Copy, Default)]
+struct Record {
     deaths: u8,
     has_hung: bool,
+    /// It, or a thread beside it, has computed past the limit.
+    has_overrun: bool,
+    has_had_new_worker: bool,
     finding: Option<Fatal>,
 }
 
 /// Blocks under which a worker has ended since they last ran to their end, the latest first.
 #[derive(Default)]
-pub struct Suspects(VecDeque<Suspect>);
+pub struct Suspects(VecDeque<(BlockRef, Record)>);
 
 impl Suspects {
     /// A block gets a second try, and that with the worker to itself, since the memory may have
@@ -27,40 +30,60 @@ impl Suspects {
     pub fn note_death(
         &mut self,
         block: BlockRef,
-        cause: Cause,
+        &Death { cause, has_computed, .. }: &Death,
         was_alone: bool,
-        was_too_much_work: bool,
+        had_long_calls: bool,
     ) -> Option<Fatal> {
-        let has_hung = cause == Cause::Hang || self.has_hung(block);
-        let deaths = self.take(block).map_or(1, |suspect| suspect.deaths.saturating_add(1));
+        let record = self.update(block);
+        record.deaths = record.deaths.saturating_add(1);
+        record.has_hung |= cause == Cause::Hang;
+        record.has_overrun |= has_computed;
         let is_to_blame = match cause {
-            Cause::Hang => !was_too_much_work,
-            Cause::Panic | Cause::Abort => deaths >= if was_alone { 2 } else { MOST_DEATHS },
+            Cause::Hang => !(has_computed && had_long_calls),
+            Cause::Panic | Cause::Abort => record.deaths >= if was_alone { 2 } else { MOST_DEATHS },
         };
-        let finding = is_to_blame.then_some(Fatal(cause));
-        self.0.truncate(REMEMBERED - 1);
-        self.0.push_front(Suspect { block, deaths, has_hung, finding });
-        finding
+        record.finding = is_to_blame.then_some(Fatal(cause));
+        record.finding
+    }
+
+    pub fn note_new_worker(&mut self, block: BlockRef) {
+        self.update(block).has_had_new_worker = true;
     }
 
     pub fn note_success(&mut self, block: BlockRef) {
-        self.take(block);
+        self.0.retain(|&(other, _)| other != block);
     }
 
     pub fn finding_on(&self, block: BlockRef) -> Option<Fatal> {
-        self.0.iter().find(|suspect| suspect.block == block)?.finding
+        self.record(block).finding
     }
 
     /// Whether it has died again beside other runs, and so is not to be begun beside any more.
     pub fn needs_room(&self, block: BlockRef) -> bool {
-        self.0.iter().any(|suspect| suspect.block == block && suspect.deaths >= 2)
+        matches!(self.record(block), Record { deaths: 2.., finding: None, .. })
     }
 
     pub fn has_hung(&self, block: BlockRef) -> bool {
-        self.0.iter().any(|suspect| suspect.block == block && suspect.has_hung)
+        self.record(block).has_hung
     }
 
-    fn take(&mut self, block: BlockRef) -> Option<Suspect> {
-        self.0.remove(self.0.iter().position(|suspect| suspect.block == block)?)
+    pub fn has_overrun(&self, block: BlockRef) -> bool {
+        self.record(block).has_overrun
+    }
+
+    pub fn has_had_new_worker(&self, block: BlockRef) -> bool {
+        self.record(block).has_had_new_worker
+    }
+
+    fn record(&self, block: BlockRef) -> Record {
+        self.0.iter().find(|&&(other, _)| other == block).map(|it| it.1).unwrap_or_default()
+    }
+
+    fn update(&mut self, block: BlockRef) -> &mut Record {
+        let record = self.record(block);
+        self.0.retain(|&(other, _)| other != block);
+        self.0.truncate(REMEMBERED - 1);
+        self.0.push_front((block, record));
+        &mut self.0[0].1
     }
 }

@@ -1,10 +1,10 @@
 //! A lane on a machine that does what a test tells it.
 
 use lattice_execution::{
-    Cause, Fatal, Lane, LocalError, Meter, Output, Place, RunLost, Runner, Slice, Steps,
+    Cause, Fatal, Lane, LocalError, Loss, Meter, Output, Place, RunLost, Runner, Slice, Steps,
 };
 use lattice_planner::{Agenda, Duty, DutyKind, Priority};
-use lattice_protocol::{Block, HexBytes, Reading, Rules};
+use lattice_protocol::{Block, BlockRef, HexBytes, Reading, Rules};
 use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
     cell::{RefCell, RefMut},
@@ -70,7 +70,15 @@ pub struct Script {
     pub burst_us: u64,
     /// It is another version of the executor, which gets only its own test block right.
     pub is_outdated: bool,
-    /// The slots whose blocks crash it.
+    /// How long it takes to find that a block is missing.
+    pub error_us: u64,
+    /// What the lane has yet to hear of, and the time of all so far.
+    pub losses: Vec<Loss>,
+    pub lost_us: u64,
+    pub has_no_worker: bool,
+    /// Its worker can begin nothing, and a new one could.
+    pub is_worn: bool,
+    /// The slots whose blocks hang it.
     pub fatal: Vec<u32>,
     /// How many of the next slices find their worker gone.
     pub restarts: u32,
@@ -116,6 +124,25 @@ impl Meter for Scripted {
         Some(Block { shard: TEST_SHARD, ..duty(DutyKind::Check, 0, TEST_US).block })
     }
 
+    fn is_ready(&mut self) -> bool {
+        !self.0.borrow().has_no_worker
+    }
+
+    fn take_losses(&mut self) -> Vec<Loss> {
+        let mut script = self.0.borrow_mut();
+        script.lost_us += script.losses.iter().map(|loss| loss.time_us).sum::<u64>();
+        take(&mut script.losses)
+    }
+
+    fn may_be_worn(&mut self, _: BlockRef, has_waited: bool) -> bool {
+        has_waited && self.0.borrow().is_worn
+    }
+
+    fn renew(&mut self, _: BlockRef) {
+        let mut script = self.0.borrow_mut();
+        (script.is_worn, script.has_no_worker) = (false, true);
+    }
+
     fn holds_memory(&mut self) -> bool {
         let script = self.0.borrow();
         script.room.is_some() && Rc::strong_count(&script.runs) > 1
@@ -123,6 +150,9 @@ impl Meter for Scripted {
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         let mut script = self.0.borrow_mut();
+        if script.has_no_worker || script.is_worn {
+            return Err("no sound worker".into());
+        }
         if script.room.is_some_and(|room| Rc::strong_count(&script.runs) > room) {
             return Err("out of memory".into());
         }
@@ -138,9 +168,13 @@ impl Meter for Scripted {
         }
         script.begun.push(block.slot);
         if script.fatal.contains(&block.slot) {
-            return Err(Fatal(Cause::Panic).into());
+            let time_us = (4e6 * script.slowness) as u64;
+            script.losses.push(Loss { block: None, time_us });
+            return Err(Fatal(Cause::Hang).into());
         }
         if script.missing.contains(&block.slot) {
+            let time_us = script.error_us;
+            script.losses.push(Loss { block: None, time_us });
             return Err("its data has not come".into());
         }
         let factor = if script.run_factors.is_empty() { 1.0 } else { script.run_factors.remove(0) };

@@ -2,14 +2,18 @@
 
 use crate::harness::{Net, read, signed, unable, valid};
 use lattice_execution::{
-    CpuShare, DataSource, Fault, Fetcher, LaneFigures, LaneStats, LocalError, Output, Worker,
-    Workload, result_of, spawn,
+    Chain, CpuShare, DataSource, Executor, Fault, Fetcher, LaneFigures, LaneStats, LocalError,
+    Output, Worker, Workload, result_of, spawn,
 };
 use lattice_planner::{Planner, Priority};
 use lattice_protocol::*;
 use std::{
     collections::BTreeSet,
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -49,8 +53,32 @@ impl DataSource for Steered {
     }
 }
 
+/// The built-in workload. It fails while its flag says that the store has lost its copies.
+struct Reader(Arc<AtomicBool>);
+
+impl Executor for Reader {
+    type Run = Chain;
+
+    fn begin(&mut self, block: &Block) -> Result<Chain, LocalError> {
+        if self.0.load(SeqCst) { Err("no such file".into()) } else { Workload.begin(block) }
+    }
+
+    fn advance(&mut self, run: &mut Chain, units: u64) -> Result<(), LocalError> {
+        Workload.advance(run, units)
+    }
+
+    fn result(&mut self, run: &Chain) -> Digest {
+        Workload.result(run)
+    }
+
+    fn probe(&mut self) {
+        Workload.probe();
+    }
+}
+
 struct Validator {
-    fetcher: Fetcher<Steered>,
+    is_lost: Arc<AtomicBool>,
+    fetcher: Fetcher,
     net: Net,
     planner: Planner,
     stats: Arc<LaneStats>,
@@ -77,12 +105,23 @@ impl Validator {
     fn in_seat(me: ValidatorId, net: Net, held: Vec<Digest>) -> Self {
         let ((sender, outputs), rules) =
             (tokio::sync::mpsc::channel(999), net.ledger.rules().clone());
+        let is_lost = Arc::<AtomicBool>::default();
         let (lanes, stats) =
-            spawn(me, rules, LaneCount::ONE, || Workload, CpuShare::FULL, sender).unwrap();
+            spawn(me, rules, LaneCount::ONE, || Reader(is_lost.clone()), CpuShare::FULL, sender)
+                .unwrap();
         let ((fetched, fetches), (released, releases)) = (mpsc::channel(), mpsc::channel());
         let fetcher =
             Fetcher::start(lanes, Steered { fetches: fetched, releases: released, held }).unwrap();
-        Self { net, planner: Planner::default(), fetcher, stats, outputs, fetches, releases }
+        Self {
+            is_lost,
+            net,
+            planner: Planner::default(),
+            fetcher,
+            stats,
+            outputs,
+            fetches,
+            releases,
+        }
     }
 
     fn height(&mut self, step_ms: u64, entries: &[Entry]) {
@@ -211,7 +250,7 @@ fn a_block_without_answers_does_not_send_everyone_to_its_producer() {
 
 #[test]
 fn hanging_sources_take_few_places_and_never_another_shards_own() {
-    for (hanging_shards, places) in [(1, 4), (12, 12 + 32)] {
+    for (hanging_shards, places) in [(1, 4), (12, 12 * 4)] {
         let mut me = Validator::of_four();
         me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
         for (shard, slot) in (0..hanging_shards).flat_map(|it| (0..5).map(move |slot| (it, slot))) {
@@ -242,17 +281,15 @@ fn it_passes_when_the_data_is_due_and_a_fetch_ends_with_its_duty() {
 #[test]
 fn a_block_that_waits_in_a_moving_line_is_not_missing() {
     let mut me = Validator::of_four();
-    let blocks = Vec::from_iter((0..9).map(|slot| me.submit(block(0, slot))));
-    for seconds in [15, 14] {
-        let fetches = [(); 4].map(|()| me.fetch());
-        me.wait(seconds);
-        fetches.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
-    }
+    let blocks = Vec::from_iter((0..5).map(|slot| me.submit(block(0, slot))));
+    let fetches = [(); 4].map(|()| me.fetch());
+    me.wait(19);
+    fetches.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
     let _last = me.fetch();
-    me.wait(9);
+    me.wait(29);
     me.assert_quiet();
     me.wait(1);
-    assert_eq!(me.answer(), Output::Pass(blocks[8], PassCause::Unavailable));
+    assert_eq!(me.answer(), Output::Pass(blocks[4], PassCause::Unavailable));
 }
 
 #[test]
@@ -374,4 +411,48 @@ fn a_good_block_behind_many_that_hang_is_fetched_before_it_is_due() {
     // Other shards still have all their places.
     (0..4).for_each(|slot| _ = me.submit(block(1, slot)));
     fetches.extend((0..4).map(|_| me.fetch()));
+}
+
+#[test]
+fn a_copy_that_is_lost_is_fetched_again_and_the_source_has_its_whole_time_for_that() {
+    for (lost_after_s, comes_again) in [(0, true), (25, true), (25, false)] {
+        let mut me = Validator::of_four();
+        let (block, first) = (me.submit(block(0, 0)), me.fetch());
+        me.wait(lost_after_s);
+        me.is_lost.store(true, SeqCst);
+        me.end(first, Ok(()));
+        let second = me.fetch();
+        me.wait(29);
+        me.assert_quiet();
+        if comes_again {
+            me.is_lost.store(false, SeqCst);
+            me.end(second, Ok(()));
+        }
+        me.wait(1);
+        let answer = me.answer();
+        assert_eq!(
+            answer != Output::Pass(block, PassCause::Unavailable),
+            comes_again,
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn a_source_that_hangs_shows_as_a_fault_and_one_that_is_only_late_does_not() {
+    for (hangs, fault) in [(true, Some(Fault::Data)), (false, None)] {
+        let mut me = Validator::of_four();
+        let mut fetches = Vec::from_iter((0..6).map(|shard| {
+            let (block, fetch) = (me.submit(block(shard, 0)), me.fetch());
+            me.height(100, &[read(1, block, valid(100))]);
+            me.accept_without_it(block);
+            fetch
+        }));
+        assert_eq!(me.stats.snapshot().fault, None);
+        if !hangs {
+            me.end(fetches.remove(0), Ok(()));
+        }
+        me.wait(31);
+        assert_eq!(me.stats.snapshot().fault, fault);
+    }
 }

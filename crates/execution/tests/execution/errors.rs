@@ -4,7 +4,7 @@ use crate::{
     bench::{Bench, SECOND, duty, rounded},
     network::{Network, Part},
 };
-use lattice_execution::{Fault, Output, Runner};
+use lattice_execution::{Fault, Loss, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Priority};
 use lattice_protocol::{Block, Decision, PassCause::Unavailable};
 
@@ -307,4 +307,68 @@ fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_ove
     bench.assign(&[cut, Duty { logged_us: 90 * SECOND, ..duty(Check, 2, 900_000) }]);
     assert_eq!(bench.drain()[0], Output::Pass(cut.reference, Unavailable));
     assert_eq!(bench.script().begun, [0, 1, 0, 2]);
+}
+
+/// The longest wait of shard 0's good blocks, where so many other shards' blocks fail after `error_us`.
+/// Each shard sends one every 6 s, and the log's time follows the lane's.
+fn wait_beside_slow_errors_us(failing_shards: u16, error_us: u64) -> u64 {
+    let mut bench = Bench::with(&[]);
+    bench.script().missing = (1000..1040).collect();
+    bench.script().error_us = error_us;
+    let block = |(round, shard): (u32, u16)| {
+        let slot = if shard == 0 { round } else { 1000 + round };
+        let logged_us = u64::from(60 + 6 * round + u32::from(shard == 0)) * SECOND;
+        of_shard(shard, Duty { logged_us, rank: logged_us, ..duty(Check, slot, 20_000) })
+    };
+    let rounds = (0..40).flat_map(|round| (0..=failing_shards).map(move |shard| (round, shard)));
+    let (mut open, mut longest_us) = (Vec::from_iter(rounds.map(block)), 0);
+    while open.iter().any(|duty| duty.block.shard == 0) {
+        let now_us = bench.now_us;
+        bench.assign(&Vec::from_iter(open.iter().copied().filter(|it| it.logged_us <= now_us)));
+        let turn = bench.lane.turn();
+        let lost_us = std::mem::take(&mut bench.script().lost_us);
+        bench.now_us += turn.map_or(SECOND / 4, |turn| turn.hold_us + lost_us);
+        if let Some(Output::Reading(block, _) | Output::Pass(block, _)) =
+            turn.and_then(|it| it.output)
+        {
+            let duty = open.extract_if(.., |duty| duty.reference == block).next().unwrap();
+            if block.shard == 0 {
+                longest_us = longest_us.max(bench.now_us - duty.logged_us);
+            }
+        }
+    }
+    longest_us
+}
+
+#[test]
+fn slow_errors_cost_another_shard_no_more_than_one_try_of_each_failing_shard() {
+    for (shards, error_ms) in
+        [1, 3, 5].into_iter().flat_map(|it| [30, 90, 190, 1000, 3000].map(|ms| (it, ms)))
+    {
+        let wait_us = wait_beside_slow_errors_us(shards, 1000 * error_ms);
+        assert!(
+            wait_us < u64::from(shards) * 1000 * error_ms + SECOND,
+            "{shards} × {error_ms} ms: {wait_us}"
+        );
+    }
+}
+
+#[test]
+fn a_shard_is_charged_for_the_start_of_the_worker_that_its_block_has_ended() {
+    let (mut bench, crashed) = (Bench::with(&[]), of_shard(1, duty(Check, 0, 300_000)));
+    bench.script().losses.push(Loss { block: Some(crashed.reference), time_us: 20 * SECOND });
+    let begun = beside_a_flood(&mut bench, 100, vec![of_shard(1, duty(Check, 10, 300_000))]);
+    assert_eq!(begun.iter().position(|&slot| slot == 10), Some(80));
+}
+
+#[test]
+fn a_lane_passes_on_nothing_until_a_new_worker_has_tried_however_long_that_takes_to_start() {
+    for (logged_s, start_s) in [0, 35, 60].into_iter().flat_map(|it| [(it, 1), (it, 100)]) {
+        let duties = [Duty { logged_us: logged_s * SECOND, ..duty(Check, 0, 300_000) }];
+        let mut bench = Bench::with(&[]);
+        bench.script().is_worn = true;
+        assert_eq!(bench.wait((13 + start_s) * SECOND, &duties), []);
+        assert!(std::mem::take(&mut bench.script().has_no_worker));
+        assert!(matches!(bench.wait(SECOND, &duties)[..], [Output::Reading(..)]));
+    }
 }

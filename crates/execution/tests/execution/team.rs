@@ -135,3 +135,35 @@ fn an_upgrade_shows_even_if_no_lane_ever_works_alone() {
     assert!(reading.ratio_ppm.abs_diff(250_000) < 100, "{reading:?}");
     assert!(reading.estimate_us().abs_diff(900_000) < 1000, "{reading:?}");
 }
+
+#[test]
+fn a_lane_without_a_worker_leaves_its_blocks_to_the_others_whenever_it_loses_that() {
+    for (dead, turns_before) in (0..3).flat_map(|lane| (0..6).map(move |turns| (lane, turns))) {
+        let duties = [0, 1, 2, 3, 4].map(|slot| duty(DutyKind::Check, slot, 500_000));
+        let (mut lanes, mut read) = (lanes(3, &duties), Vec::new());
+        for turn in 0..100 {
+            lanes[dead].script().has_no_worker = turn >= turns_before;
+            for bench in &mut lanes {
+                bench.now_us += SECOND / 4;
+                bench.assign(&duties);
+                match bench.run_for(1)[..] {
+                    [Output::Reading(block, _)] => read.push(block.slot),
+                    ref others => assert_eq!(others, []),
+                }
+            }
+        }
+        read.sort_unstable();
+        assert_eq!(read, [0, 1, 2, 3, 4], "lane {dead} after {turns_before} turns");
+    }
+}
+
+#[test]
+fn another_lane_says_the_hello_of_one_without_a_worker() {
+    let mut lanes = lanes(3, &[]);
+    lanes[0].script().has_no_worker = true;
+    let hellos = lanes.iter_mut().map(|bench| {
+        bench.lane.observe(lattice_planner::Agenda { hello_due: true, ..<_>::default() });
+        bench.drain().len()
+    });
+    assert_eq!(Vec::from_iter(hellos), [0, 1, 0]);
+}

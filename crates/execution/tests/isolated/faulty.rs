@@ -39,6 +39,15 @@ pub const OPENS_CHEAPLY: u8 = 18;
 pub const TURNS_DEAR: u8 = 19;
 /// Its units cost nothing, and after `FREE_UNITS` it sleeps as on a stalled disk.
 pub const STALLS: u8 = 20;
+pub const WORKS_WHEN_DROPPED: u8 = 21;
+/// The same, on a thread for which nothing waits.
+pub const LEAVES_WORK_WHEN_DROPPED: u8 = 22;
+/// Each run leaves 30 MB behind, and says so with an error once there is no more.
+pub const LEAKS: u8 = 23;
+/// `begin` sleeps for half a second.
+pub const READS_SLOWLY: u8 = 24;
+/// Its error is the id of a process that it has started.
+pub const STARTS_A_HELPER: u8 = 25;
 
 pub const FREE_UNITS: u64 = 1 << 22;
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
@@ -58,6 +67,11 @@ pub struct Run {
 impl Drop for Run {
     fn drop(&mut self) {
         while black_box(self.bug) == SPINS_WHEN_DROPPED {}
+        match self.bug {
+            WORKS_WHEN_DROPPED => compute(OTHER_THREADS_WORK),
+            LEAVES_WORK_WHEN_DROPPED => drop(thread::spawn(burn)),
+            _ => {}
+        }
     }
 }
 
@@ -84,14 +98,23 @@ impl Executor for Faulty {
         let bytes = match bug {
             LACKS_DATA => return Err("é".repeat(5000).into()),
             TELLS_PID => return Err(process::id().to_string().into()),
+            STARTS_A_HELPER => {
+                return Err(crate::this_program("--helper").spawn()?.id().to_string().into());
+            }
+            LEAKS => 30 << 20,
             HOLDS_MEMORY | ASKS_FOR_MEMORY => 150 << 20,
             STARVES_THE_PROBE => 220 << 20,
             _ => 0,
         };
         let mut memory = Vec::new();
         match bug {
-            ASKS_FOR_MEMORY => memory.try_reserve_exact(bytes)?,
+            ASKS_FOR_MEMORY | LEAKS => memory.try_reserve_exact(bytes)?,
             _ => memory.reserve_exact(bytes),
+        }
+        match bug {
+            LEAKS => _ = black_box(std::mem::take(&mut memory).leak()),
+            READS_SLOWLY => thread::sleep(Duration::from_millis(500)),
+            _ => {}
         }
         if bug == LEAVES_A_THREAD_AT_WORK {
             thread::spawn(|| {

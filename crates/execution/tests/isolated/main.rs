@@ -5,15 +5,17 @@ mod faulty;
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
 mod sleeping;
+mod sources;
 
 use faulty::*;
 use lattice_execution::{
     Cause, Crash, Fatal, Isolated, LaneFigures, LocalError, Meter, RunLost, Slice, serve,
 };
-use lattice_protocol::{Block, HexBytes};
+use lattice_protocol::{Block, HexBytes, LaneCount};
 use libtest_mimic::{Arguments, Trial};
 use rustix::process::{Pid, Signal, kill_process};
 use sleeping::*;
+use sources::*;
 use std::{
     env, fs,
     io::{BufRead, BufReader},
@@ -121,10 +123,10 @@ fn one_that_slept_is_not() {
     assert_eq!(error.downcast_ref(), Some(&Fatal(Cause::Hang)));
 }
 
-fn a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block() {
+fn a_hang_in_a_runs_destructor_gives_no_result_and_is_not_laid_on_the_next_block() {
     let mut meter = start();
     meter.limit_calls(300_000);
-    execute(&mut meter, &block(SPINS_WHEN_DROPPED)).unwrap();
+    assert!((0..2).any(|_| fatal(&mut meter, SPINS_WHEN_DROPPED) == Some(Cause::Hang)));
     assert_sound(&mut meter);
     assert_eq!(figures(&meter).last_crash.unwrap().slot, u32::from(SPINS_WHEN_DROPPED));
 }
@@ -297,19 +299,79 @@ fn an_executor_that_cannot_be_built_says_why() {
     assert!(error.ends_with("the executor panicked: no state to load"), "{error}");
 }
 
-fn a_spinning_worker_ends_with_a_node_that_is_killed() {
-    let mut node = this_program("--node").stdout(Stdio::piped()).spawn().unwrap();
-    let said = BufReader::new(node.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let worker = said.parse().unwrap();
-    assert!(eventually(|| state(worker) == Some('R')));
-    node.kill().unwrap();
-    node.wait().unwrap();
-    assert!(eventually(|| state(worker).is_none()));
+fn work_in_a_runs_destructor_counts_for_its_block() {
+    for bug in [WORKS_WHEN_DROPPED, LEAVES_WORK_WHEN_DROPPED] {
+        let slice = execute(&mut start(), &block(bug)).unwrap();
+        assert!(
+            slice.time_us >= OTHER_THREADS_WORK.as_micros() as u64 * 9 / 10,
+            "{bug}: {slice:?}"
+        );
+    }
+}
+
+fn a_hangs_second_try_is_short() {
+    let (mut meter, mut cpu_ms) = (start(), Vec::new());
+    meter.limit_calls(2_000_000);
+    for _ in 0..2 {
+        execute(&mut meter, &block(SPINS_WHEN_DROPPED)).unwrap_err();
+        cpu_ms.push(figures(&meter).cpu_ns / 1_000_000);
+    }
+    assert!(figures(&meter).crashes == 2 && cpu_ms[1] - cpu_ms[0] < 1500, "{cpu_ms:?}");
+}
+
+fn a_quick_machine_outlasts_a_stall_and_its_time_is_laid_on_the_block() {
+    let mut meter = start();
+    meter.limit_calls(300_000);
+    meter.allow_sleep(60_000_000);
+    assert_eq!(execute(&mut meter, &block(READS_SLOWLY)).unwrap().result, Some(RESULT));
+    meter.take_losses();
+    meter.limit_calls(300_000);
+    fatal(&mut meter, SLEEPS).unwrap();
+    assert_sound(&mut meter);
+    let mut losses = meter.take_losses();
+    losses.retain(|loss| loss.block == Some(block(SLEEPS).reference()));
+    assert!(matches!(losses[..], [hang, _start] if hang.time_us >= 300_000), "{losses:?}");
+}
+
+fn a_worker_that_has_leaked_its_memory_is_replaced_and_one_that_lacks_data_is_not() {
+    let (mut meter, leaky) = (start(), block(LEAKS));
+    execute(&mut meter, &block(LACKS_DATA)).unwrap_err();
+    assert!(!meter.may_be_worn(block(LACKS_DATA).reference(), false));
+    assert!((0..10).any(|_| execute(&mut meter, &leaky).is_err()));
+    assert!(meter.may_be_worn(leaky.reference(), false));
+    meter.renew(leaky.reference());
+    assert_eq!(execute(&mut meter, &leaky).unwrap().result, Some(RESULT));
+}
+
+fn workers_start_side_by_side_and_no_lane_waits_for_one() {
+    let lanes = LaneCount::try_from(3).unwrap();
+    assert!(Isolated::for_lanes(lanes, || Command::new("/nonexistent")).is_err());
+    for mut meter in Isolated::for_lanes(lanes, || this_program("--helper")).unwrap() {
+        assert!(
+            !meter.is_ready() && execute(&mut meter, &block(SOUND)).unwrap_err().is::<RunLost>()
+        );
+    }
+}
+
+fn a_spinning_worker_and_its_helper_end_with_a_node_that_is_killed() {
+    for is_stopped in [false, true] {
+        let mut node = this_program("--node").stdout(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(node.stdout.take().unwrap()).lines();
+        let [helper, worker] = [(); 2].map(|()| said.next().unwrap().unwrap().parse().unwrap());
+        assert!(eventually(|| state(worker) == Some('R')));
+        if is_stopped {
+            kill_process(Pid::from_raw(worker).unwrap(), Signal::STOP).unwrap();
+        }
+        node.kill().unwrap();
+        node.wait().unwrap();
+        assert!(eventually(|| [worker, helper].map(state) == [None; 2]));
+    }
 }
 
 fn hang_as_a_node() {
     let mut meter = start();
     meter.limit_calls(120_000_000);
+    println!("{}", execute(&mut meter, &block(STARTS_A_HELPER)).unwrap_err());
     println!("{}", pid(&mut meter));
     _ = execute(&mut meter, &block(SPINS));
 }
@@ -325,6 +387,8 @@ fn main() {
         Some("--worker") => return serve(|| Faulty).unwrap(),
         Some("--warming-worker") => return serve(warming_up).unwrap(),
         Some("--broken-worker") => return serve::<Faulty>(|| panic!("no state to load")).unwrap(),
+        Some("--helper") => return thread::sleep(Duration::from_secs(100)),
+        Some("--source") => return serve_fragile_source(),
         Some("--node") => return hang_as_a_node(),
         Some("--delegating-worker") => return serve(Delegating::default).unwrap(),
         Some("--server") => return serve_units(),
@@ -344,7 +408,7 @@ fn main() {
         a_call_that_never_returns_is_ended_once,
         a_block_whose_cheap_opening_led_to_a_hang_is_run_again_in_short_calls,
         one_that_slept_is_not,
-        a_hang_in_a_runs_destructor_is_not_laid_on_the_next_block,
+        a_hang_in_a_runs_destructor_gives_no_result_and_is_not_laid_on_the_next_block,
         runs_that_shared_a_worker_with_a_crash_can_begin_again,
         a_worker_that_is_killed_from_outside_costs_no_block_and_no_probe,
         an_executors_error_and_its_test_block_reach_the_lane,
@@ -361,7 +425,15 @@ fn main() {
         a_block_that_has_died_twice_beside_other_runs_waits_for_room_and_is_not_banned,
         a_worker_tells_when_its_runs_hold_memory,
         an_executor_that_cannot_be_built_says_why,
-        a_spinning_worker_ends_with_a_node_that_is_killed,
+        work_in_a_runs_destructor_counts_for_its_block,
+        a_hangs_second_try_is_short,
+        a_quick_machine_outlasts_a_stall_and_its_time_is_laid_on_the_block,
+        a_worker_that_has_leaked_its_memory_is_replaced_and_one_that_lacks_data_is_not,
+        workers_start_side_by_side_and_no_lane_waits_for_one,
+        a_spinning_worker_and_its_helper_end_with_a_node_that_is_killed,
+        data_that_keeps_ending_the_source_costs_no_other_block_even_if_the_store_is_locked,
+        a_source_whose_lock_one_block_has_poisoned_is_replaced,
+        a_release_that_hangs_is_ended_and_its_data_can_be_fetched_again,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }

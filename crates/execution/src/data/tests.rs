@@ -1,0 +1,139 @@
+//! The stock against slow stores in log time, with the real ledger and planner.
+
+#[allow(dead_code, reason = "the ledger's own tests use the rest")]
+#[path = "../../../ledger/tests/ledger/harness.rs"]
+mod harness;
+
+use super::stock::{Action, Stock};
+use harness::{Net, read, signed, unable, valid};
+use lattice_planner::Planner;
+use lattice_protocol::{Block, BlockRef, Digest, Entry};
+
+/// With the seconds that one request takes by itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Store {
+    Distant(u64),
+    InTurn(u64),
+    SharingALine(u64),
+    Hanging,
+}
+
+struct Request {
+    block: BlockRef,
+    began_s: u64,
+    served: f64,
+}
+
+impl Store {
+    fn serve_for_a_second(self, requests: &mut [Request]) {
+        let (at_once, each_s) = match self {
+            Self::Distant(each_s) => (usize::MAX, each_s),
+            Self::InTurn(each_s) => (1, each_s),
+            Self::SharingALine(each_s) => (usize::MAX, each_s * requests.len() as u64),
+            Self::Hanging => (0, 0),
+        };
+        requests.iter_mut().take(at_once).for_each(|it| it.served += 1.000_001 / each_s as f64);
+    }
+}
+
+fn block(shard: u16, slot: u32) -> Block {
+    let salt = Digest::of(&[&shard.to_be_bytes(), &slot.to_be_bytes()]);
+    Block { shard, slot, units: 1000, salt, result: salt }
+}
+
+/// The longest wait for a verdict among four validators, of the `blocks` that come in each second.
+/// None may pass on any, unless the store hangs.
+fn longest_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
+    let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
+    let mut entries = Vec::from_iter((0..4).map(|id| net.lanes(id, 64)));
+    let mut validators = Vec::from_iter((0..4).map(|id| (id, Stock::new(id), Vec::new())));
+    validators.iter_mut().for_each(|(_, stock, _)| stock.note_held(Vec::new()));
+    let (mut open, mut longest_s) = (Vec::new(), 0);
+    for now_s in 0..600 {
+        open.extend(blocks(now_s).into_iter().filter(|_| now_s < seconds).map(|it| (it, now_s)));
+        entries.extend(open.iter().map(|&(block, _)| Entry::Block(signed(block))));
+        let effects = net.after(1_000_000, &std::mem::take(&mut entries));
+        planner.follow(&net.ledger, &effects);
+        for verdict in &effects.verdicts {
+            let is_it = |it: &mut (Block, u64)| it.0.reference() == verdict.block();
+            longest_s = longest_s.max(now_s - open.extract_if(.., is_it).next().unwrap().1);
+        }
+        if open.is_empty() {
+            return longest_s;
+        }
+        for (id, stock, requests) in &mut validators {
+            stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
+            store.serve_for_a_second(requests);
+            for ended in requests.extract_if(.., |it| it.served >= 1.0 || now_s >= it.began_s + 30)
+            {
+                stock.note_fetch(
+                    ended.block,
+                    (ended.served >= 1.0).then_some(()).ok_or("late".into()),
+                    0,
+                );
+            }
+            for action in stock.actions() {
+                match action {
+                    Action::Fetch { block, .. } => requests.push(Request {
+                        block: block.reference(),
+                        began_s: now_s,
+                        served: 0.0,
+                    }),
+                    Action::Cancel(block) => {
+                        requests.retain(|request| request.block != block);
+                        stock.note_fetch(block, Err("cancelled".into()), 0);
+                    }
+                    Action::Pass(block) => {
+                        assert_eq!(store, Store::Hanging, "a good block is passed on at {now_s} s");
+                        entries.push(unable(*id, block));
+                    }
+                    Action::Release(_) => stock.note_release(),
+                }
+            }
+            let ready = stock.ready_agenda().duties.into_iter();
+            entries.extend(ready.map(|duty| read(*id, duty.reference, valid(20))));
+        }
+    }
+    panic!("{} blocks are still open: {store:?}", open.len());
+}
+
+fn after_a_burst_s(store: Store, count: u32) -> u64 {
+    longest_wait_s(store, 1, |_| Vec::from_iter((0..count).map(|slot| block(0, slot))))
+}
+
+#[test]
+fn a_burst_on_a_slow_store_is_fetched_whole_and_in_time() {
+    for store in (1..=29).map(Store::Distant).chain([Store::Hanging]) {
+        for count in [5, 12, 24] {
+            let wait_s = after_a_burst_s(store, count);
+            assert!(wait_s < 55, "{count} blocks on {store:?}: {wait_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_store_whose_requests_slow_each_other_delays_a_burst_and_loses_none_of_it() {
+    for (each_s, count) in (1..=5).flat_map(|each_s| [8, 20, 40].map(|count| (each_s, count))) {
+        for store in [Store::InTurn(each_s), Store::SharingALine(each_s)] {
+            let wait_s = after_a_burst_s(store, count);
+            assert!(wait_s <= 2 * u64::from(count) * each_s, "{count} on {store:?}: {wait_s} s");
+        }
+    }
+}
+
+/// Until its first answer, it looks like one that hangs.
+#[test]
+#[should_panic(expected = "a good block is passed on")]
+fn known_issue_nor_does_one_that_needs_over_20_s_for_its_first_four() {
+    after_a_burst_s(Store::SharingALine(7), 20);
+}
+
+#[test]
+fn forty_shards_keep_their_pace_on_a_slow_store() {
+    for store in [13, 18, 22, 28].map(Store::Distant).into_iter().chain([Store::Hanging]) {
+        let due = |now_s| (0..40).filter(move |&shard| u64::from(shard) % 6 == now_s % 6);
+        let blocks = |now_s| Vec::from_iter(due(now_s).map(|shard| block(shard, now_s as u32 / 6)));
+        let wait_s = longest_wait_s(store, 180, blocks);
+        assert!(wait_s < 55, "{store:?}: {wait_s} s");
+    }
+}

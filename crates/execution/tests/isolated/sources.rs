@@ -1,0 +1,197 @@
+//! A data source's faults, in real processes and with the real ledger and planner.
+
+use crate::{
+    harness::{Net, read, signed, valid},
+    this_program,
+};
+use lattice_execution::{
+    CpuShare, DataSource, Executor, Fetcher, IsolatedSource, LocalError, Output, Worker, Workload,
+    result_of, serve_source, spawn,
+};
+use lattice_planner::Planner;
+use lattice_protocol::{Block, Digest, Entry, HexBytes, LaneCount, ValidatorId};
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process,
+    sync::Mutex,
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::sync::mpsc::Receiver;
+
+/// What a block's data does to the source. Each byte of its salt says.
+const SOUND: u8 = 0;
+const SLOW: u8 = 1;
+const ABORTS: u8 = 2;
+const POISONS_A_LOCK: u8 = 3;
+const HANGS_ITS_RELEASE: u8 = 4;
+
+struct Fragile {
+    index: Mutex<()>,
+    _lock: Option<File>,
+}
+
+impl DataSource for Fragile {
+    async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
+        if block.salt.0[0] == SLOW {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        let _index = self.index.lock().unwrap();
+        match block.salt.0[0] {
+            ABORTS => process::abort(),
+            POISONS_A_LOCK => panic!("a malformed header"),
+            _ => Ok(fs::write(block.salt.to_string(), "")?),
+        }
+    }
+
+    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
+        fs::remove_file(salt.to_string())?;
+        if salt.0[0] == HANGS_ITS_RELEASE {
+            thread::sleep(Duration::MAX);
+        }
+        Ok(())
+    }
+
+    fn held(&self) -> Result<Vec<Digest>, LocalError> {
+        Ok(Vec::new())
+    }
+}
+
+/// Only its source is used.
+impl Executor for Fragile {
+    type Run = ();
+
+    fn begin(&mut self, _: &Block) -> Result<(), LocalError> {
+        Ok(())
+    }
+
+    fn advance(&mut self, (): &mut (), _: u64) -> Result<(), LocalError> {
+        Ok(())
+    }
+
+    fn result(&mut self, (): &()) -> Digest {
+        Digest::default()
+    }
+
+    fn probe(&mut self) {}
+
+    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        let lock = File::open("lock").ok();
+        lock.iter().try_for_each(File::try_lock)?;
+        Ok(Some(Self { index: Mutex::default(), _lock: lock }))
+    }
+}
+
+pub fn serve_fragile_source() {
+    serve_source::<Fragile>().unwrap();
+}
+
+struct Validator {
+    fetcher: Fetcher,
+    outputs: Receiver<Output>,
+    net: Net,
+    planner: Planner,
+    store: PathBuf,
+}
+
+impl Drop for Validator {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.store);
+    }
+}
+
+fn block(shard: u16, slot: u32, data: u8) -> Block {
+    let salt = HexBytes([data; 32]);
+    Block { shard, slot, units: 1000, salt, result: result_of(1000, &salt) }
+}
+
+impl Validator {
+    fn start(locks_its_store: bool) -> Self {
+        let store = Path::new(env!("CARGO_TARGET_TMPDIR")).join(rand::random::<u64>().to_string());
+        fs::create_dir_all(&store).unwrap();
+        if locks_its_store {
+            fs::write(store.join("lock"), "").unwrap();
+        }
+        let (net, home) = (Net::new(4, 1, 3), store.clone());
+        let command = move || {
+            let mut command = this_program("--source");
+            command.current_dir(&home);
+            command
+        };
+        let ((sender, outputs), rules) =
+            (tokio::sync::mpsc::channel(99), net.ledger.rules().clone());
+        let (lanes, _) =
+            spawn(0, rules, LaneCount::ONE, || Workload, CpuShare::FULL, sender).unwrap();
+        let source = IsolatedSource::open(command).unwrap().unwrap();
+        let fetcher = Fetcher::start_isolated(lanes, source).unwrap();
+        Self { fetcher, outputs, net, planner: Planner::default(), store }
+    }
+
+    fn height(&mut self, step_ms: u64, entries: &[Entry]) {
+        let effects = self.net.after(1000 * step_ms, entries);
+        self.planner.follow(&self.net.ledger, &effects);
+        self.fetcher.observe(&self.net.ledger, &self.planner);
+    }
+
+    /// The log's time is no quicker than the real one meanwhile.
+    fn until(&mut self, mut is_so: impl FnMut(&mut Self) -> bool) {
+        let began = Instant::now();
+        while !is_so(self) {
+            assert!(began.elapsed() < Duration::from_secs(90));
+            thread::sleep(Duration::from_millis(50));
+            self.height(50, &[]);
+        }
+    }
+
+    fn submit(&mut self, blocks: &[Block]) {
+        self.height(1, &Vec::from_iter(blocks.iter().map(|&block| Entry::Block(signed(block)))));
+    }
+
+    fn assert_reads(&mut self, blocks: &[Block]) {
+        let mut unread = Vec::from_iter(blocks.iter().map(Block::reference));
+        self.until(|me| {
+            match me.outputs.try_recv() {
+                Ok(Output::Reading(read, _)) => unread.retain(|&block| block != read),
+                Ok(Output::Pass(block, _)) => assert!(!unread.contains(&block)),
+                _ => {}
+            }
+            unread.is_empty()
+        });
+    }
+}
+
+pub fn data_that_keeps_ending_the_source_costs_no_other_block_even_if_the_store_is_locked() {
+    for locks_its_store in [false, true] {
+        let mut me = Validator::start(locks_its_store);
+        for slot in [0, 2] {
+            let good = [block(0, slot, SLOW), block(1, slot, SLOW)];
+            me.submit(&good);
+            me.submit(&[block(1, slot + 1, ABORTS)]);
+            me.assert_reads(&good);
+        }
+    }
+}
+
+pub fn a_source_whose_lock_one_block_has_poisoned_is_replaced() {
+    let (mut me, good) = (Validator::start(false), [block(0, 0, SLOW), block(2, 0, SLOW)]);
+    me.submit(&[0, 1, 2].map(|slot| block(1, slot, POISONS_A_LOCK)));
+    me.submit(&good);
+    me.assert_reads(&good);
+}
+
+pub fn a_release_that_hangs_is_ended_and_its_data_can_be_fetched_again() {
+    let mut me = Validator::start(false);
+    for (slot, data, is_closed) in
+        [(0, HANGS_ITS_RELEASE, true), (1, HANGS_ITS_RELEASE, false), (2, SOUND, true)]
+    {
+        let block = block(0, slot, data);
+        me.submit(&[block]);
+        me.assert_reads(&[block]);
+        if is_closed {
+            me.height(1, &[0, 1, 2, 3].map(|id| read(id, block.reference(), valid(100))));
+            (0..25).for_each(|_| me.height(500, &[]));
+            me.until(|me| !me.store.join(block.salt.to_string()).exists());
+        }
+    }
+}
