@@ -1,8 +1,13 @@
 //! What a follower exchanges with its upstreams, and says about them (`docs/followers.md`).
 
-use lattice_protocol::{Digest, Finality, Handover, Header};
+use crate::{
+    history::fill_page,
+    wire::{ErrorBody, ErrorCode},
+};
+use lattice_protocol::{Change, Committee, Digest, Finality, Handover, Header, ProofError, era_of};
 use lattice_store::ProvedPage;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -43,20 +48,73 @@ impl Stretch {
     }
 }
 
-/// Proof that the log has come further than a validator knows.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// Proof that the log has come further than a node knows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Testimony {
-    /// Consecutive, from the validator's era or an earlier one.
+    /// Consecutive, from the node's era or an earlier one.
     #[serde(default)]
     pub handovers: Vec<Handover>,
     /// Of the era that the handovers lead to.
     pub finality: Option<Finality>,
 }
 
+impl Testimony {
+    /// As many of the `handovers` after the first `known` as fit, and `finality` if they lead to it.
+    pub fn within(
+        most_bytes: usize,
+        known: u64,
+        handovers: impl Iterator<Item = Handover>,
+        finality: Option<Finality>,
+    ) -> Self {
+        let consecutive = handovers.zip(known..).take_while(|(it, era)| it.era() == *era);
+        let handovers = fill_page(consecutive.map(|(it, _)| it), most_bytes);
+        let reached = known.saturating_add(handovers.len() as u64);
+        Self { handovers, finality: finality.filter(|it| era_of(it.header.view) <= reached) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.handovers.is_empty() && self.finality.is_none()
+    }
+
+    /// What it proves beyond `committee` and `known_view`, up to its first false part, and the
+    /// answer for its sender. `committee` follows the handovers.
+    ///
+    /// Whoever keeps that news pays for each true part once, and for a lie with one certificate's check.
+    pub fn news(
+        self,
+        committee: &mut Arc<Committee>,
+        known_view: u64,
+    ) -> (Self, Result<TestimonyReceipt, ErrorBody>) {
+        let mut news = Self::default();
+        let checked = self.check_into(&mut news, committee, known_view);
+        let receipt = checked.map(|()| TestimonyReceipt { news: !news.is_empty() });
+        (news, receipt.map_err(|cause| ErrorCode::BadSignature.because(cause)))
+    }
+
+    fn check_into(
+        mut self,
+        news: &mut Self,
+        committee: &mut Arc<Committee>,
+        known_view: u64,
+    ) -> Result<(), ProofError> {
+        self.handovers.retain(|handover| handover.era() >= committee.era());
+        for handover in self.handovers {
+            handover.verify_head(committee, Change::digest_of(&handover.changes))?;
+            Committee::follow(committee, &handover)?;
+            news.handovers.push(handover);
+        }
+        let is_new = |view| view > known_view && era_of(view) >= committee.era();
+        let finality = self.finality.filter(|finality| is_new(finality.header.view));
+        finality.iter().try_for_each(|it| it.verify(committee))?;
+        news.finality = finality;
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TestimonyReceipt {
-    /// False if the validator had come as far already.
+    /// False if the node had come as far already.
     pub news: bool,
 }
 

@@ -4,7 +4,6 @@
 use crate::{
     Submission,
     following::{Testimony, TestimonyReceipt},
-    limits::TESTIMONY_BYTES,
     wire::{ErrorBody, ErrorCode, HealthReport, Status},
 };
 use axum::{
@@ -60,18 +59,14 @@ fn status(hearing: &Hearing) -> Status {
 
 async fn take_proof(
     State(hearing): State<Hearing>,
-    Submission(testimony): Submission<Testimony, TESTIMONY_BYTES>,
+    Submission(testimony): Submission<Testimony>,
 ) -> Result<Json<TestimonyReceipt>, ErrorBody> {
-    let ((mut committee, was_found), mut handovers) =
-        (hearing.known.borrow().clone(), testimony.handovers);
-    handovers.retain(|handover| handover.era() >= committee.era());
-    if handovers.is_empty() {
-        return Ok(Json(TestimonyReceipt { news: false }));
-    }
-    if let Err(cause) = Committee::follow_true(&mut committee, &handovers) {
+    let (mut committee, was_found) = hearing.known.borrow().clone();
+    let (news, receipt) = Testimony { finality: None, ..testimony }.news(&mut committee, 0);
+    let is_found = was_found || news.handovers.iter().any(&*hearing.is_sought);
+    hearing.known.send_replace((committee, is_found));
+    if receipt.is_err() {
         tokio::time::sleep(REST_AFTER_LIE).await;
-        return Err(ErrorCode::BadSignature.because(cause));
     }
-    hearing.known.send_replace((committee, was_found || handovers.iter().any(&*hearing.is_sought)));
-    Ok(Json(TestimonyReceipt { news: true }))
+    receipt.map(Json)
 }

@@ -57,6 +57,13 @@ pub struct Allowance {
     pub reserved_share: usize,
 }
 
+impl Allowance {
+    /// How much may be in use in all, for an address to get as much as `held`.
+    pub(crate) fn ceiling(self, held: usize) -> usize {
+        if held <= self.reserved_share { self.capacity } else { self.capacity / 2 }
+    }
+}
+
 /// Leaves the node a quarter of the usual 1,024 file descriptors.
 pub const CONNECTIONS: Allowance = Allowance { capacity: 768, reserved_share: 16 };
 pub const EVENT_STREAMS: Allowance = Allowance { capacity: 128, reserved_share: 4 };

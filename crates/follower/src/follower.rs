@@ -7,6 +7,7 @@ use crate::{
     upkeep,
     upstream::Upstream,
     vault::{Held, OpenError, Vault},
+    witness::{self, Hearsay},
 };
 use futures::{
     FutureExt, StreamExt,
@@ -46,6 +47,7 @@ pub struct Follower {
     /// It has had all that was final at some moment since it started, or last stalled.
     pub(crate) has_caught_up: AtomicBool,
     pub(crate) dropped_log_lines: fn() -> u64,
+    pub(crate) hearsay: Hearsay,
     openings: Openings,
     vault: Mutex<Vault>,
     /// While the vault is in use.
@@ -78,6 +80,7 @@ impl Follower {
             forwarded: Leases::new(FORWARDED),
             has_caught_up: AtomicBool::new(false),
             dropped_log_lines,
+            hearsay: Hearsay::default(),
             openings: Openings::default(),
             published: watch::Sender::new(Published {
                 held: vault.held.clone().into(),
@@ -94,7 +97,8 @@ impl Follower {
         let polls = self.upstreams.iter().map(|upstream| polling::poll(&self, upstream).boxed());
         let tasks =
             polls.chain([upkeep::keep_up(&self).boxed(), horizon::watch(&self).map(Ok).boxed()]);
-        let mut tasks = FuturesUnordered::from_iter(tasks);
+        let witnesses = self.upstreams.iter().map(|it| witness::testify(&self, it).map(Ok).boxed());
+        let mut tasks = FuturesUnordered::from_iter(tasks.chain(witnesses));
         loop {
             match tasks.next().await.expect("one of them never ends") {
                 // The task whose write failed first has the cause.

@@ -18,6 +18,7 @@ mod timers;
 mod upkeep;
 mod upstream;
 mod vault;
+mod witness;
 
 pub use follower::Follower;
 pub use routes::{capacity, router};

@@ -8,13 +8,11 @@ use crate::{
     follower::{Follower, blocking},
     judge::{Objection, judge},
     timers::{POLLS_APART, REST_AFTER_FAILURE, REST_AFTER_LIE, REST_AFTER_LOSING},
-    upstream::{Failure, Upstream, json},
+    upstream::{Failure, Upstream},
 };
 use lattice_api::{
-    Source,
-    following::{StretchQuery, TestimonyReceipt, UpstreamState},
-    limits::TESTIMONY_BYTES,
-    wire::{ErrorCode, Status},
+    following::{StretchQuery, UpstreamState},
+    wire::ErrorCode,
 };
 use lattice_protocol::{Committee, Digest, ProofError};
 use lattice_store::{StoreError, StoredSuccession};
@@ -24,12 +22,7 @@ use tokio::time::{Instant, sleep};
 pub async fn poll(follower: &Arc<Follower>, upstream: &Upstream) -> Result<Infallible, StoreError> {
     let polling = Polling { follower, upstream };
     loop {
-        let rest = polling.ask().await?;
-        if upstream.status().state == UpstreamState::Lagging {
-            // The next round finds out whether that has helped.
-            _ = polling.testify().await;
-        }
-        sleep(rest).await;
+        sleep(polling.ask().await?).await;
     }
 }
 
@@ -45,6 +38,7 @@ impl Polling<'_> {
             (Instant::now(), self.follower.held(), self.follower.archive.len());
         let (known_handovers, after_view) =
             (held.succession.current().era(), Some(held.header().view));
+        let heard_of = self.follower.hearsay.height();
         let query = StretchQuery { from, known_handovers, after_view, size: None };
         let stretch = match self.upstream.stretch(query).await {
             Ok(stretch) => stretch,
@@ -80,7 +74,10 @@ impl Polling<'_> {
         };
         self.upstream.note_place(tip.height, hops);
         // It has had a second to reach the height that the follower had when it asked.
-        if tip.height < held.newest_header().height && !has_brought_more {
+        let is_behind = tip.height < held.newest_header().height;
+        // A client may well be a few heights ahead of an upstream that moves.
+        let stands_behind = tip.height <= held.header().height && tip.height < heard_of;
+        if (is_behind || stands_behind) && !has_brought_more {
             return Ok(
                 self.note(UpstreamState::Lagging, format_args!("it is at height {}", tip.height))
             );
@@ -162,19 +159,6 @@ impl Polling<'_> {
             }
         }
         None
-    }
-
-    /// A validator that is behind may have gone back to a snapshot of its disk (`docs/recovery.md`).
-    async fn testify(&self) -> Result<(), Failure> {
-        let status: Status = json(self.upstream.get("/v1/status")).await?;
-        let is_ours = self.difference(status.history.unwrap_or(status.network)).is_none();
-        let (proved, era) = (self.follower.latest(), status.era);
-        if is_ours && !status.is_follower() && status.height < proved.header().height {
-            let testimony = blocking(move || proved.testimony(era, TESTIMONY_BYTES)).await;
-            let testimony = testimony.map_err(Failure::Refused)?;
-            json::<TestimonyReceipt>(self.upstream.post("/v1/proofs").json(&testimony)).await?;
-        }
-        Ok(())
     }
 }
 

@@ -14,7 +14,8 @@ use axum::{
 };
 use lattice_api::{
     CurrentQuery, Desk, NoKeys, Path, Query, Source, Submission, closed_progress, closed_receipt,
-    limits::{self, Allowance, BODY_BYTES, Capacity, MOTION_BYTES},
+    following::{Testimony, TestimonyReceipt},
+    limits::{self, Allowance, Capacity},
     metrics::Scrape,
     no_such_path, proved_router,
     wire::{
@@ -52,15 +53,15 @@ pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
     let own = Router::new()
         .route("/v1/blocks", entry(Entry::Block, Block::reference).get(unproved))
         .route("/v1/reports", entry(Entry::Report, |it: &Report| it.block).get(unproved))
-        .route("/v1/motions", petition::<_, MOTION_BYTES>(Motion::id).get(unproved))
-        .route("/v1/proposals", petition::<_, MOTION_BYTES>(|it: &Proposal| it.motion.id()))
-        .route("/v1/approvals", petition::<_, BODY_BYTES>(|it: &Approval| it.motion))
-        .route("/v1/arrivals", petition::<_, BODY_BYTES>(|it: &Arrival| it.motion))
+        .route("/v1/motions", petition(Motion::id).get(unproved))
+        .route("/v1/proposals", petition(|it: &Proposal| it.motion.id()))
+        .route("/v1/approvals", petition(|it: &Approval| it.motion))
+        .route("/v1/arrivals", petition(|it: &Arrival| it.motion))
         .route("/v1/blocks/{shard}/{slot}", get(get_progress))
         .route("/v1/validators", get(unproved))
         .route("/v1/validators/{validator}", get(unproved))
         .route("/v1/alarms", get(unproved))
-        .route("/v1/proofs", post(unproved))
+        .route("/v1/proofs", post(take_proof))
         .route("/", get(unproved))
         .route("/v1/status", get(get_status))
         .route("/health", get(get_health))
@@ -74,6 +75,14 @@ async fn unproved(uri: Uri) -> ErrorBody {
         "this is a follower, which serves only what it can check, such as /v1/verdicts; ask a validator for {}",
         uri.path()
     ))
+}
+
+async fn take_proof(
+    State(follower): Shared,
+    _: Query<NoKeys>,
+    Submission(testimony): Submission<Testimony>,
+) -> Result<Json<TestimonyReceipt>, ErrorBody> {
+    follower.hearsay.hear(&follower.held(), testimony).map(Json)
 }
 
 fn entry<T>(
@@ -101,7 +110,7 @@ where
     )
 }
 
-fn petition<T, const MOST_BYTES: usize>(motion_of: fn(&T) -> Digest) -> MethodRouter<Arc<Follower>>
+fn petition<T>(motion_of: fn(&T) -> Digest) -> MethodRouter<Arc<Follower>>
 where
     Signed<T>: Serialize + DeserializeOwned + Send + Sync + 'static,
 {
@@ -110,7 +119,7 @@ where
                     uri: Uri,
                     via: Via,
                     _: Query<NoKeys>,
-                    Submission(signed): Submission<Signed<T>, MOST_BYTES>| {
+                    Submission(signed): Submission<Signed<T>>| {
             let status = submit(&follower, &via, uri.path(), &signed).await?.status;
             let code =
                 if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };

@@ -82,16 +82,15 @@ impl Upstream {
         if at.replace(Instant::now()).is_none() || status.state != state {
             match state {
                 UpstreamState::Current => tracing::info!(url = self.url, "an upstream is current"),
-                _ => tracing::warn!(
-                    url = self.url,
-                    cause = cause.to_string(),
-                    "an upstream is {}",
-                    word(&state)
-                ),
+                _ => self.warn(&format!("is {}", word(&state)), cause),
             }
         }
         status.state = state;
         status.lies += u64::from(state == UpstreamState::Lying);
+    }
+
+    pub fn warn(&self, trouble: &str, cause: impl Display) {
+        tracing::warn!(url = self.url, cause = cause.to_string(), "an upstream {trouble}");
     }
 
     pub fn get(&self, path: &str) -> RequestBuilder {

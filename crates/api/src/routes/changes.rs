@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     history::{History, fill_page},
-    limits::{MOTION_BYTES, PAGE_BYTES},
+    limits::PAGE_BYTES,
     state::Api,
     wire::{ErrorBody, ErrorCode, MotionEntry, MotionPage, Outcome, PetitionReceipt},
 };
@@ -31,7 +31,7 @@ type Answer = Result<(StatusCode, Json<PetitionReceipt>), ErrorBody>;
 pub async fn submit_proposal(
     State(api): State<Api>,
     _: Query<NoKeys>,
-    Submission(signed): Submission<Signed<Proposal>, MOTION_BYTES>,
+    Submission(signed): Submission<Signed<Proposal>>,
 ) -> Answer {
     settle(&api, signed.message.motion.id(), signed.into()).await
 }
@@ -48,7 +48,7 @@ pub async fn submit_proposal(
 pub async fn submit_motion(
     State(api): State<Api>,
     _: Query<NoKeys>,
-    Submission(signed): Submission<Signed<Motion>, MOTION_BYTES>,
+    Submission(signed): Submission<Signed<Motion>>,
 ) -> Answer {
     settle(&api, signed.message.id(), Petition::Motion(signed)).await
 }

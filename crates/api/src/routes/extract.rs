@@ -1,14 +1,10 @@
 //! Reads the parts of a request, failing with the API's own errors.
 
 use crate::{
-    limits::{BODY_BYTES, BODY_TIMEOUT},
+    server::receive,
     wire::{ErrorBody, ErrorCode},
 };
-use axum::{
-    body::Bytes,
-    extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request},
-    http::StatusCode,
-};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use serde::{Deserialize, de::DeserializeOwned};
 
 #[derive(FromRequestParts)]
@@ -25,25 +21,14 @@ pub struct Query<T>(pub T);
 pub struct NoKeys {}
 
 /// A JSON body, whatever its `Content-Type`: the signature, not the browser, guards these routes.
-pub struct Submission<T, const MOST_BYTES: usize = BODY_BYTES>(pub T);
+pub struct Submission<T>(pub T);
 
-impl<T: DeserializeOwned, S: Send + Sync, const MOST_BYTES: usize> FromRequest<S>
-    for Submission<T, MOST_BYTES>
-{
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Submission<T> {
     type Rejection = ErrorBody;
 
-    async fn from_request(mut request: Request, state: &S) -> Result<Self, ErrorBody> {
-        DefaultBodyLimit::max(MOST_BYTES).apply(&mut request);
-        let body = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await;
-        let body = body.map_err(|_| {
-            ErrorCode::RequestTimeout.because(format!("the body took over {BODY_TIMEOUT:?}"))
-        })?;
-        let body = body.map_err(|rejection| match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => {
-                ErrorCode::TooLarge.because(format!("the body is over {MOST_BYTES} bytes"))
-            }
-            _ => ErrorCode::BadRequest.because(rejection.body_text()),
-        })?;
+    async fn from_request(request: Request, _: &S) -> Result<Self, ErrorBody> {
+        let (head, body) = request.into_parts();
+        let body = receive(head.uri.path(), body).await?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
         let parsed = axum::Json::from_bytes(json).map(|axum::Json(value)| Self(value));
         parsed.map_err(|rejection| ErrorCode::BadRequest.because(rejection.body_text()))

@@ -4,6 +4,7 @@ use super::{
     bulk::BulkReader,
     leases::{Lease, Leases, Peer},
     turns::{Turn, Turns},
+    upload::receive,
 };
 use crate::{
     limits::{self, Capacity},
@@ -34,12 +35,16 @@ pub struct Admission {
     points: DefaultKeyedRateLimiter<Peer>,
     /// Behind a proxy, the health check shares its address with every client.
     health_points: DefaultKeyedRateLimiter<Peer>,
+    /// So may a witness.
+    proof_points: DefaultKeyedRateLimiter<Peer>,
     requests: AtomicU32,
     light: Turns,
     lookup: Turns,
     finder: BulkReader,
     search: Turns,
     searcher: BulkReader,
+    proof: Turns,
+    checker: BulkReader,
     bulk: Turns,
     reader: BulkReader,
     unsent: Leases,
@@ -52,8 +57,10 @@ pub enum Weight {
     Light,
     /// Reads a few verdicts at most, and may wait for a height. It has a [`BulkReader`] of its own.
     Lookup,
-    /// Looks for one validator's penalties, or checks a witness's proof. It has a [`BulkReader`] of its own.
+    /// Looks for one validator's penalties. It has a [`BulkReader`] of its own.
     Search,
+    /// Checks a witness's proof, on a [`BulkReader`] that never waits for the disk.
+    Proof,
     /// Grows with the history or draws a page. It runs on the [`BulkReader`].
     Bulk,
 }
@@ -89,7 +96,7 @@ fn cost(method: &Method, path: &str) -> u32 {
 fn weight(method: &Method, path: &str) -> Weight {
     let folders = ["/v1/verdicts/", "/v1/blocks/"];
     match path {
-        "/v1/proofs" => Weight::Search,
+        "/v1/proofs" => Weight::Proof,
         _ if method == Method::POST => Weight::Lookup,
         // A follower waits for its upstream.
         "/v1/stakes" | "/v1/work" => Weight::Lookup,
@@ -111,6 +118,9 @@ impl Admission {
             points_per_second: capacity.points_per_second,
             points: RateLimiter::keyed(quota),
             health_points: RateLimiter::keyed(quota),
+            proof_points: RateLimiter::keyed(quota),
+            proof: Turns::default(),
+            checker: BulkReader::default(),
             requests: AtomicU32::new(0),
             search: Turns::default(),
             searcher: BulkReader::default(),
@@ -123,16 +133,22 @@ impl Admission {
         }
     }
 
-    async fn charge(&self, peer: Peer, cost: u32, is_health: bool) -> Result<(), ErrorBody> {
+    async fn charge(&self, peer: Peer, cost: u32, path: &str) -> Result<(), ErrorBody> {
         if self.requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(REQUESTS_BETWEEN_SWEEPS) {
             self.points.retain_recent();
             self.health_points.retain_recent();
+            self.proof_points.retain_recent();
+            self.proof.sweep();
             self.light.sweep();
             self.lookup.sweep();
             self.search.sweep();
             self.bulk.sweep();
         }
-        let account = if is_health { &self.health_points } else { &self.points };
+        let account = match path {
+            "/health" | "/live" => &self.health_points,
+            "/v1/proofs" => &self.proof_points,
+            _ => &self.points,
+        };
         let Ok(Ok(())) = account.check_key_n(&peer, points(cost)) else {
             tokio::time::sleep(limits::REFUSAL_DELAY).await;
             let rate = self.points_per_second;
@@ -148,11 +164,12 @@ impl Admission {
             Weight::Light => self.light.wait(peer).await,
             Weight::Lookup => self.lookup.wait(peer).await,
             Weight::Search => self.search.wait(peer).await,
+            Weight::Proof => self.proof.wait(peer).await,
             Weight::Bulk => self.bulk.wait(peer).await,
         }
     }
 
-    /// `turn` is for this `weight`. Bulk work must wait for nothing but the disk.
+    /// `turn` is for this `weight`. Work that waits for anything but the disk leaves its reader free.
     pub async fn perform<T: Send + 'static>(
         &self,
         turn: Turn,
@@ -161,11 +178,12 @@ impl Admission {
     ) -> T {
         let reader = match weight {
             Weight::Light => return turn.start(work).await,
-            Weight::Lookup => return self.finder.drive(turn.start(work)).await,
+            Weight::Lookup => &self.finder,
+            Weight::Proof => &self.checker,
             Weight::Search => &self.searcher,
             Weight::Bulk => &self.reader,
         };
-        reader.run(|| turn.run(|| futures::executor::block_on(work))).await
+        reader.drive(turn.start(work)).await
     }
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
@@ -189,13 +207,17 @@ pub async fn admit(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorBody> {
-    let (method, path) = (request.method(), request.uri().path());
-    let is_health = matches!(path, "/health" | "/live");
-    admission.charge(peer, cost(method, path), is_health).await?;
+    let (head, mut body) = request.into_parts();
+    let (method, path) = (&head.method, head.uri.path());
+    admission.charge(peer, cost(method, path), path).await?;
+    if method == Method::POST {
+        body = receive(path, body).await?.into();
+    }
+    let (is_health, weight) = (matches!(path, "/health" | "/live"), weight(method, path));
+    let request = Request::from_parts(head, body);
     if is_health {
         return Ok(next.run(request).await);
     }
-    let weight = weight(method, path);
     let turn = tokio::time::timeout(limits::TURN_TIMEOUT, admission.turn(peer, weight)).await;
     let turn = turn.map_err(|_| {
         ErrorCode::RateLimited.because("this address has more work waiting than its share of the CPU allows; send fewer requests at once")

@@ -45,11 +45,9 @@ impl Leases {
     }
 
     pub fn lease(&self, peer: Peer, amount: usize) -> Option<Lease> {
-        let Allowance { capacity, reserved_share } = self.allowance;
         let mut usage = self.usage.lock().expect("a panic ends the process");
         let held = usage.by_peer.get(&peer).unwrap_or(&0) + amount;
-        let ceiling = if held <= reserved_share { capacity } else { capacity / 2 };
-        if usage.total + amount > ceiling {
+        if usage.total + amount > self.allowance.ceiling(held) {
             return None;
         }
         usage.total += amount;

@@ -2,22 +2,30 @@
 
 mod admission;
 mod bulk;
+mod connections;
 mod leases;
 mod turns;
+mod upload;
 
 pub(crate) use admission::{Admission, Weight, admit};
 pub(crate) use bulk::BulkReader;
 pub use leases::{Lease, Leases, Peer};
+pub(crate) use upload::receive;
 
 use crate::limits::{self, Allowance};
 use axum::{Extension, Router, serve::Listener};
+use connections::{Connections, Room};
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
 use std::convert::Infallible;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    task::JoinHandle,
+};
 use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
@@ -32,21 +40,36 @@ pub async fn serve_within(
     mut listener: TcpListener,
     router: Router,
 ) -> Infallible {
-    let connections = Leases::new(connections);
+    let mut connections = Connections::<JoinHandle<()>>::new(connections);
+    let (ends, mut ended) = mpsc::unbounded_channel();
+    let mut number = 0;
     loop {
         let (stream, address) = Listener::accept(&mut listener).await;
+        while let Ok((peer, number)) = ended.try_recv() {
+            connections.remove(peer, number);
+        }
         let peer = Peer::from(address.ip());
-        let Some(lease) = connections.lease(peer, 1) else {
-            tracing::debug!(%address, "closed a connection over the limit");
-            continue;
-        };
-        let router = router.clone();
-        tokio::spawn(async move {
+        match connections.make_room(peer) {
+            Room::Free => {}
+            Room::InPlaceOf(other) => {
+                other.abort();
+                // Only then is its descriptor free.
+                _ = other.await;
+            }
+            Room::None => {
+                tracing::debug!(%address, "closed a connection over the limit");
+                continue;
+            }
+        }
+        number += 1;
+        let (router, ends) = (router.clone(), ends.clone());
+        let conversation = tokio::spawn(async move {
             if let Err(error) = converse(stream, peer, router).await {
                 tracing::debug!(%address, %error, "a connection ended badly");
             }
-            drop(lease);
+            _ = ends.send((peer, number));
         });
+        connections.insert(peer, number, conversation);
     }
 }
 

@@ -80,15 +80,14 @@ impl Turns {
 }
 
 impl Turn {
-    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
-        self.account.spend(work)
-    }
-
-    /// Lets the address's next work start, since this may wait for long, as a receipt does.
+    /// The address's next work starts once this ends or first waits, which a receipt does for long.
     pub async fn start<T>(self, work: impl Future<Output = T>) -> T {
-        let (Self { account, head_of_line }, mut work) = (self, pin!(work));
-        drop(head_of_line);
-        poll_fn(|context| account.spend(|| work.as_mut().poll(context))).await
+        let (mut head_of_line, mut work) = (Some(self.head_of_line), pin!(work));
+        poll_fn(|context| {
+            let _for_the_first_step = head_of_line.take();
+            self.account.spend(|| work.as_mut().poll(context))
+        })
+        .await
     }
 }
 
@@ -126,11 +125,11 @@ mod tests {
             while thread_cpu_time() < end {}
         };
         let owed = async || turns.wait(peer(1)).await.account.clear_at() - Instant::now();
-        turns.wait(peer(1)).await.run(spin);
+        turns.wait(peer(1)).await.start(async { spin() }).await;
         turns.wait(peer(1)).await.start(async { spin() }).await;
         let after_work = owed().await;
         assert!(after_work >= 2 * cost * CPU_SHARE_DIVISOR);
-        turns.wait(peer(1)).await.run(|| std::thread::sleep(10 * cost));
+        turns.wait(peer(1)).await.start(async { std::thread::sleep(10 * cost) }).await;
         assert!(owed().await - after_work < 5 * cost * CPU_SHARE_DIVISOR);
     }
 }

@@ -14,9 +14,13 @@ const MODEST: [u8; 4] = [127, 0, 0, 2];
 const STATUS: &str = "GET /v1/status HTTP/1.1\r\nconnection: close\r\n\r\n";
 
 async fn connect(network: &Network, from: [u8; 4]) -> TcpStream {
+    connect_to(network.members[0].address, from).await
+}
+
+async fn connect_to(server: SocketAddr, from: [u8; 4]) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(SocketAddr::from((from, 0))).unwrap();
-    socket.connect(network.members[0].address).await.unwrap()
+    socket.connect(server).await.unwrap()
 }
 
 /// All that the node says before it closes or resets the connection.
@@ -115,4 +119,48 @@ async fn event_streams_are_freed_when_their_clients_vanish() {
     network.dispute(1, 300).await;
     let resumed = eventually(async || client.events(None).await.ok().map(drop));
     tokio::time::timeout(3 * limits::WRITE_TIMEOUT, resumed).await.expect("they keep their places");
+}
+
+const PROOF: &str = "POST /v1/proofs HTTP/1.1\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn uploads_that_stall_hold_up_neither_a_witness_nor_a_search() {
+    let network = Network::ready().await;
+    for route in ["proofs", "proposals", "motions", "approvals", "arrivals", "blocks", "reports"] {
+        let mut stalled = connect(&network, GREEDY).await;
+        let head = format!(
+            "POST /v1/{route} HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 1\r\n\r\n"
+        );
+        stalled.write_all(head.as_bytes()).await.unwrap();
+        let mut answer = *b"HTTP/1.1 100 Continue\r\n\r\n";
+        stalled.read_exact(&mut answer).await.unwrap();
+        for from in [GREEDY, MODEST] {
+            assert!(exchange(&network, from, PROOF).await.starts_with("HTTP/1.1 200"));
+        }
+        network.client(0).validator(0).await.unwrap();
+        _ = stalled.write_all(b"?").await;
+        stalled.read_exact(&mut answer).await.unwrap();
+        assert!(answer.starts_with(b"HTTP/1.1 400"), "they waited until {route} gave up");
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn no_number_of_addresses_can_hold_the_connection_that_a_witness_needs() {
+    for addresses in [1, 3, 8, 20] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = listener.local_addr().unwrap();
+        let allowance = limits::Allowance { capacity: 8, reserved_share: 2 };
+        let router = axum::Router::new().fallback(async || ());
+        tokio::spawn(lattice_api::serve_within(allowance, listener, router));
+        let mut hoard = Vec::new();
+        for host in (10..10 + addresses).flat_map(|host| [host; 4]) {
+            hoard.push(connect_to(server, [127, 0, 0, host]).await);
+        }
+        let (mut witness, mut answer) = (connect_to(server, MODEST).await, String::new());
+        _ = witness.write_all(PROOF.as_bytes()).await;
+        _ = witness.read_to_string(&mut answer).await;
+        assert!(answer.starts_with("HTTP/1.1 200"), "beside {addresses} addresses");
+    }
 }

@@ -7,3 +7,4 @@ mod rig;
 mod rivals;
 mod shards;
 mod upstreams;
+mod witnesses;

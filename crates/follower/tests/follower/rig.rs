@@ -75,6 +75,7 @@ pub struct Conduct {
     pub lie: Option<fn(&mut Stretch)>,
     pub hangs: bool,
     pub serves_only_history: bool,
+    pub refuses_history: Option<ErrorCode>,
     pub refuses: bool,
     pub blocks: Vec<Block>,
     pub testimonies: Vec<Testimony>,
@@ -118,12 +119,15 @@ impl Validator {
         };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {
-            let Conduct { lie, hangs, serves_only_history, .. } = *for_all.lock();
+            let Conduct { lie, hangs, serves_only_history, refuses_history, .. } = *for_all.lock();
             let is_history = request.uri().path() == "/v1/history";
             let lie = lie.filter(|_| is_history);
             async move {
                 if hangs || (serves_only_history && !is_history) {
                     return std::future::pending().await;
+                }
+                if let Some(code) = refuses_history.filter(|_| is_history) {
+                    return code.because("it says so").into_response();
                 }
                 let response = next.run(request).await;
                 let Some(lie) = lie else { return response };

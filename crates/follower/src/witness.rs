@@ -1,0 +1,112 @@
+//! Shows upstreams how far the log had come, since their disks may have gone back to snapshots
+//! (`docs/recovery.md`).
+//!
+//! A follower that is shown such a proof checks it, and then shows it as its own. So it passes
+//! through any number of followers, and ends in a circle when it is news to none.
+
+use crate::{
+    follower::{Follower, blocking},
+    timers::REST_AFTER_FAILURE,
+    upstream::{Failure, Upstream, json},
+    vault::Held,
+};
+use lattice_api::{
+    following::{Testimony, TestimonyReceipt, UpstreamState},
+    limits::TESTIMONY_BYTES,
+    wire::{ErrorBody, Status},
+};
+use lattice_protocol::{Committee, Header};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc};
+use tokio::time::sleep;
+
+/// What clients have proved beyond the vault. It comes without verdicts, so nothing shows that it
+/// continues the follower's own history, and it is neither stored nor served. Its witness repeats
+/// it after a restart.
+#[derive(Default)]
+pub struct Hearsay(Mutex<Arc<Heard>>);
+
+#[derive(Clone, Default)]
+struct Heard {
+    proof: Testimony,
+    /// The one that its handovers lead to.
+    committee: Option<Arc<Committee>>,
+}
+
+impl Heard {
+    fn header(&self) -> Header {
+        let finalized = self.proof.finality.as_ref().map(|it| it.header);
+        finalized.or(self.proof.handovers.last().map(|it| it.header)).unwrap_or_default()
+    }
+
+    /// For a node that has the first `known` handovers.
+    fn testimony(&self, held: &Held, known: u64) -> Testimony {
+        let stored = held.succession.current().era();
+        let own = held.succession.handovers(known..stored).map_while(Result::ok);
+        let heard = self.proof.handovers.iter().filter(|it| it.era() >= known.max(stored));
+        let newest = held.shown.iter().chain(&self.proof.finality).max_by_key(|it| it.header.view);
+        Testimony::within(TESTIMONY_BYTES, known, own.chain(heard.cloned()), newest.cloned())
+    }
+}
+
+impl Hearsay {
+    fn heard(&self) -> Arc<Heard> {
+        self.0.lock().clone()
+    }
+
+    pub fn height(&self) -> u64 {
+        self.heard().header().height
+    }
+
+    /// The server checks one proof at a time.
+    pub fn hear(&self, held: &Held, testimony: Testimony) -> Result<TestimonyReceipt, ErrorBody> {
+        let (heard, own) = (self.heard(), held.succession.current());
+        let later = heard.committee.as_ref().filter(|it| it.era() > own.era());
+        let mut committee = later.unwrap_or(own).clone();
+        let (news, receipt) =
+            testimony.news(&mut committee, heard.header().view.max(held.header().view));
+        if !news.is_empty() {
+            let earlier = heard.proof.handovers.iter().filter(|it| it.era() >= own.era());
+            let handovers = earlier.cloned().chain(news.handovers).collect();
+            let proof = Testimony { handovers, finality: news.finality };
+            *self.0.lock() = Arc::new(Heard { proof, committee: Some(committee) });
+        }
+        receipt
+    }
+}
+
+pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
+    let mut has_failed = false;
+    loop {
+        // One that gives no history may be damaged or crowded, and take a proof all the same.
+        if matches!(upstream.status().state, UpstreamState::Lagging | UpstreamState::Down)
+            && let Ok(status) = json::<Status>(upstream.get("/v1/status")).await
+        {
+            let failure = show(follower, upstream, &status).await.err();
+            if let Some(cause) = failure.as_ref().filter(|_| !has_failed) {
+                upstream.warn("is behind, and has not taken this follower's proof", cause);
+            }
+            has_failed = failure.is_some();
+        }
+        sleep(REST_AFTER_FAILURE).await;
+    }
+}
+
+async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Result<(), Failure> {
+    let (held, heard) = (follower.held(), follower.hearsay.heard());
+    let is_ours = status.history.unwrap_or(status.network) == *held.succession.first().history();
+    if !is_ours || status.height >= held.header().height.max(heard.header().height) {
+        return Ok(());
+    }
+    let mut known = status.era;
+    loop {
+        let (held, heard) = (held.clone(), heard.clone());
+        let part = blocking(move || heard.testimony(&held, known)).await;
+        json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&part)).await?;
+        // A validator's next status says where to go on. A follower's has only what it serves.
+        if !status.is_follower() || part.finality.is_some() || part.is_empty() {
+            return Ok(());
+        }
+        known += part.handovers.len() as u64;
+    }
+}
