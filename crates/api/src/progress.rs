@@ -82,7 +82,7 @@ fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
         _ if is_decided => format!(
             "It has been voted bad, but its backers staked on it. An objection opens a dispute \
              against them, and without one it is refused in {} s.",
-            seconds_left(ledger, open.classed_us.unwrap_or_default() + PATIENCE_US)
+            seconds_left(ledger, ledger.objection_due_us(open).unwrap_or_default())
         ),
         (Some(tie_s @ 1..), Step::Backing) => format!(
             "It waits for its tie to be broken: a quorum has voted without deciding. That is in \

@@ -51,7 +51,6 @@ impl Ledger {
         changes.iter().for_each(|change| self.enact(change));
         if self.seats != former {
             self.orders.refit_lists(&former, &self.seats);
-            self.roster.trim_bench(&self.rules);
             Arc::make_mut(&mut self.governance).recount((&self.rules, &self.seats), height);
         }
     }

@@ -1,8 +1,11 @@
 //! What a block's votes amount to: its class (N2), or a rejection without a dispute (N3, B6, B7).
 
 use crate::{
-    LONG_SILENCE_US, OpenBlock, PATIENCE_US, SECOND_US, Vote, accepting_margin, helps_refuse,
-    margins::has_margin, rejecting_margin, roster::Roster,
+    OpenBlock, PATIENCE_US, SECOND_US, Vote, accepting_margin, helps_refuse,
+    margins::{has_margin, is_vouch},
+    rejecting_margin,
+    roster::Roster,
+    waits::long_silence_us,
 };
 use lattice_protocol::{Reason, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -27,12 +30,14 @@ pub(crate) fn of(
     now_us: u64,
 ) -> Option<Class> {
     let is_backed = open.backed_us.is_some();
+    let vouchers = || voters(open).filter(|&id| is_vouch(roster, id, open.vote(id)));
+    let has_vouches = || is_backed || vouchers().count() >= rules.backers.into();
     let refuses = |vote| helps_refuse(rules, open, vote);
     if is_backed && has_margin(rules, open, accepting_margin(rules), Vote::is_for) {
         Some(Class::Short)
     } else if has_margin(rules, open, rejecting_margin(rules), refuses) {
         Some(Class::Bad)
-    } else if is_backed && is_contested && open.count_votes(Vote::is_for) > rules.faulty() {
+    } else if is_contested && open.count_votes(Vote::is_for) > rules.faulty() && has_vouches() {
         // P3: an objection must get its dispute even if no margin will come. This accepts nothing yet.
         Some(Class::Short)
     } else {
@@ -43,17 +48,23 @@ pub(crate) fn of(
 
 /// Whether those who had given no reading at `since_us` have had their time. On slow heights a wait
 /// for the dead would cost the block its minute.
-pub(crate) fn has_waited(roster: &Roster, open: &OpenBlock, since_us: u64, now_us: u64) -> bool {
+pub(crate) fn has_waited(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    since_us: u64,
+    now_us: u64,
+) -> bool {
     voters(open).all(|id| open.vote(id).is_reading())
         || now_us >= since_us + PATIENCE_US
         || (now_us >= open.logged_us + PATIENCE_US
             // One that has only refused may still be running the block.
             && !open.votes.contains(&Vote::Refuses)
-            && are_the_silent_gone(roster, open, now_us))
+            && are_the_silent_gone(rules, roster, open, now_us))
 }
 
-fn are_the_silent_gone(roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
-    let is_gone = |id| !roster.get(id).is_heard_within(LONG_SILENCE_US, now_us);
+fn are_the_silent_gone(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let is_gone = |id| !roster.get(id).is_heard_within(long_silence_us(rules), now_us);
     voters(open).all(|id| open.vote(id).is_cast() || is_gone(id))
 }
 
@@ -64,7 +75,7 @@ fn voters(open: &OpenBlock) -> impl Iterator<Item = ValidatorId> {
 
 /// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.
 fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<Class> {
-    has_waited(roster, open, open.polled_us?, now_us).then_some(())?;
+    has_waited(rules, roster, open, open.polled_us?, now_us).then_some(())?;
     let [cast, ayes, approvals] =
         [Vote::is_cast, Vote::is_for, Vote::approves].map(|it| open.count_votes(it));
     if ayes > rules.faulty().max(cast - approvals) {
@@ -76,9 +87,9 @@ fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<
 
 /// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
 fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
-    now_us >= (open.logged_us + LONG_SILENCE_US).max(open.answered_us + PATIENCE_US)
+    now_us >= (open.logged_us + long_silence_us(rules)).max(open.answered_us + PATIENCE_US)
         && (open.polled_us.is_some() || open.count_votes(Vote::is_against) > rules.faulty())
-        && are_the_silent_gone(roster, open, now_us)
+        && are_the_silent_gone(rules, roster, open, now_us)
 }
 
 /// B6: more than can be faulty are unable to run it, for certain or by the margin.
@@ -88,12 +99,16 @@ pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
         || has_margin(rules, open, rejecting_margin(rules), is_unable)
 }
 
-/// For an undisputed block that is not short. A bad one with backers waits a while for an objection.
-pub(crate) fn rejection(rules: &Rules, open: &OpenBlock, now_us: u64) -> Option<Reason> {
-    let is_over = |classed_us| open.backers.is_empty() || now_us >= classed_us + PATIENCE_US;
+/// For an undisputed block that is not short. A bad one waits for an objection until `due_us`.
+pub(crate) fn rejection(
+    rules: &Rules,
+    open: &OpenBlock,
+    due_us: Option<u64>,
+    now_us: u64,
+) -> Option<Reason> {
     if is_unavailable(rules, open) {
         Some(Reason::Unavailable)
-    } else if open.classed_us.is_some_and(is_over) {
+    } else if due_us.is_some_and(|due_us| now_us >= due_us) {
         let unable = open.count_votes(|vote| vote == Vote::Unable);
         let is_missing = 2 * unable > open.count_votes(|vote| helps_refuse(rules, open, vote));
         Some(if is_missing { Reason::Unavailable } else { Reason::Refused })

@@ -68,13 +68,16 @@ impl Ledger {
     fn classify(&mut self, rules: &Rules, block: &BlockRef, effects: &mut Effects) {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let contester = open.held.keys().copied().find(|&id| self.may_open(id));
-        // An earlier protocol's dispute is open before its block has a class.
         let is_contested = contester.is_some() || open.dispute().is_some();
         let Some(class) = class::of(rules, &self.roster, open, is_contested, now_us) else {
+            // P3: an objection must get its window even if no class will come.
+            if let Some(opener) = contester.filter(|_| now_us >= open.answered_us + PATIENCE_US) {
+                self.take_up_objections(rules, block, opener, effects);
+            }
             return;
         };
         let (backers, opener) = match class {
-            // A tie has called it short.
+            // It is short without a margin.
             Class::Short if open.backers.is_empty() => {
                 let vouchers = self.vouchers(open, &open.order.validators);
                 (vouchers.take(rules.backers.into()).collect(), contester)
@@ -87,6 +90,11 @@ impl Ledger {
         };
         let open = self.blocks.get_mut(block);
         (open.class, open.classed_us) = (Some(class), Some(now_us));
+        // D2: until now no lane could report.
+        if let Phase::Disputed(dispute) = &mut open.phase {
+            dispute.due_us = closing::due_us(rules, open.logged_us, now_us);
+            dispute.deadline_us = now_us + rules.window_us;
+        }
         match class {
             Class::Short => open.backers = backers,
             Class::Bad => {

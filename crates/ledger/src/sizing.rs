@@ -1,12 +1,11 @@
 //! The limits on the rules that depend on the number of validators (G11).
 
-use crate::accepting_margin;
 use lattice_protocol::{Change, ChangeError, Rules, RulesError, Seats};
 
 type Limit = (fn(&Rules) -> bool, &'static str);
 
 /// A network may have been founded outside these. Its size must not be what takes it outside.
-const LIMITS: [Limit; 3] = [
+const LIMITS: [Limit; 2] = [
     (
         |rules| usize::from(rules.backers) <= rules.quorum(),
         "backers must not exceed two-thirds of the validators, or no block is backed while a third is down",
@@ -15,20 +14,10 @@ const LIMITS: [Limit; 3] = [
         |rules| rules.backers <= most_backers(rules),
         "backers must not exceed 2 × quorum − validators, about a third, or the bench has no room for every liar",
     ),
-    (
-        keeps_sampling_bound,
-        "backers + checkers must exceed a third of the validators or reach 33 (35 above 1,000 validators), or liars can fill a block's sample",
-    ),
 ];
 
 fn most_backers(rules: &Rules) -> u16 {
     (rules.quorum() - rules.faulty()) as u16
-}
-
-/// B5's margin is beyond the liars, or as wide as the bound in `docs/protocol.md` assumes.
-fn keeps_sampling_bound(rules: &Rules) -> bool {
-    let assumed = if rules.validators > 1000 { 37 } else { 35 };
-    usize::from(accepting_margin(rules)) >= (rules.faulty() + 1).min(assumed)
 }
 
 /// Whether the changes can be made to this network, and leave rules that suit its size.
@@ -57,9 +46,6 @@ pub fn with_fitting_rules(coming: &Rules, mut changes: Vec<Change>) -> Vec<Chang
     rules.backers =
         rules.backers.min(if had_room { most_backers(&rules) } else { rules.quorum() as u16 });
     rules.checkers = rules.checkers.min(rules.validators - rules.backers);
-    while keeps_sampling_bound(coming) && !keeps_sampling_bound(&rules) {
-        rules.checkers += 1;
-    }
     if rules != unfitted || changes.iter().any(|change| change.new_rules().is_some()) {
         changes.retain(|change| change.new_rules().is_none());
         changes.push(Change::Rules(rules));

@@ -144,6 +144,12 @@ impl Rules {
         self.overrun_us.min(self.check_limit_us)
     }
 
+    /// In this time the slowest machine hears of a block, makes a run that takes the median one `run_us`,
+    /// and gets its answer logged.
+    pub fn slowest_answer_us(run_us: u64) -> u64 {
+        run_us * 9 / 4 + 2 * SLOW_HEIGHT_US
+    }
+
     /// The least estimate that refutes any backer.
     pub fn refuting_us(&self) -> u64 {
         self.estimate_refuting(self.back_limit_us)
@@ -184,8 +190,6 @@ impl Rules {
         // A slow machine takes twice the median's time, and each of the three steps is then logged.
         let slow_way_us =
             2 * (self.back_limit_us + self.check_depth_us() + self.depth_us) + 3_000_000;
-        // The slowest machine hears of a dispute, runs the block, and gets its report logged.
-        let slowest_report_us = self.depth_us * 9 / 4 + 2 * SLOW_HEIGHT_US;
         first_unmet(&[
             (
                 self.back_limit_us + self.check_limit_us <= BLOCK_LIFE_US,
@@ -196,7 +200,7 @@ impl Rules {
                 "back_limit + overrun + depth must not exceed 23.5 s, or slow machines cannot finish a dispute within 60 s",
             ),
             (
-                self.window_us >= slowest_report_us,
+                self.window_us >= Self::slowest_answer_us(self.depth_us),
                 "window must be at least 2.25 × depth + 4 s, or slow machines cannot report in time and any objection rejects a good block",
             ),
             (

@@ -8,11 +8,11 @@ fn identity(nth: u16) -> Identity {
     Secret::test_newcomer(0, nth).identity()
 }
 
-fn keys(validator: ValidatorId, nth: u16) -> Change {
+pub fn keys(validator: ValidatorId, nth: u16) -> Change {
     Change::Keys { validator, identity: identity(nth) }
 }
 
-fn moved(validator: ValidatorId) -> Change {
+pub fn moved(validator: ValidatorId) -> Change {
     Change::Address { validator, address: "moved:1".into() }
 }
 

@@ -13,6 +13,7 @@ mod hostile;
 mod lanes;
 mod margins;
 mod new_keys;
+mod objections;
 mod orders;
 mod roster;
 mod seat_plays;

@@ -174,8 +174,10 @@ fn a_block_that_more_than_can_lie_are_against_is_bad_once_the_rest_are_gone() {
     let mut net = Net::new(10, 2, 3);
     let (block, ..) = net.objected();
     net.read_all(&net.silent(block)[..3], block, overrun());
-    assert_eq!(net.wait(27).opened, []);
-    assert_eq!(net.wait(1).opened, [block]);
+    for (seconds, class) in [(12, None), (15, None), (1, Some(Class::Bad))] {
+        net.wait(seconds);
+        assert_eq!(net.open(block).class, class);
+    }
     assert_eq!(net.verdict_within(27).alarm, Some(Alarm::NoQuorum));
 }
 
@@ -373,4 +375,21 @@ fn a_block_that_is_logged_before_the_start_gets_the_first_reference() {
     let block = net.submit();
     net.greet(0..9);
     assert!(net.ledger.calibration_for(net.open(block), 0).is_some());
+}
+
+#[test]
+fn no_rules_let_a_third_fill_a_sample() {
+    for validators in [21, 40, 100, 900, 2000] {
+        let mut net = Net::new(validators, 1, 1);
+        let liars = Vec::from_iter(0..validators / 3);
+        for _ in 0..300 {
+            let block = net.submit();
+            assert_eq!(
+                net.read_all(&liars, block, valid(400)).accepted.len(),
+                0,
+                "among {validators}"
+            );
+            net.read_all(&net.silent(block), block, valid(400));
+        }
+    }
 }

@@ -72,7 +72,7 @@ fn those_with_stake_leave_the_bench_after_a_time_that_doubles() {
 }
 
 #[test]
-fn a_full_bench_raises_an_alarm_and_releases_the_stakeless_last() {
+fn a_full_bench_raises_an_alarm_and_releases_only_those_with_stake() {
     let mut net = Net::new(9, 1, 3);
     let (oldest, _) = back_falsely(&mut net);
     let objector = (oldest + 1) % 9;
@@ -82,7 +82,10 @@ fn a_full_bench_raises_an_alarm_and_releases_the_stakeless_last() {
     assert_eq!((net.benched(objector), net.benched(oldest)), (None, Some(BenchCause::Backer)));
 
     assert_eq!(back_falsely(&mut net).1, []);
-    assert_eq!((net.benched(oldest), (0..9).filter_map(|v| net.benched(v)).count()), (None, 3));
+    assert_eq!(
+        (net.benched(oldest), (0..9).filter_map(|v| net.benched(v)).count()),
+        (Some(BenchCause::Backer), 4)
+    );
     net.wait(300);
     assert_eq!(back_falsely(&mut net).1, [AlarmKind::BenchFull]);
 }
@@ -138,4 +141,19 @@ fn a_lying_backer_forces_no_rejection() {
         .flat_map(|&block| net.report_all(&net.unreported(block), block, valid(500)).verdicts);
     let ends = verdicts.map(|it| (it.decision, it.slashed.contains(&liar)));
     assert_eq!(Vec::from_iter(ends), [(Decision::Accept, true); 2]);
+}
+
+#[test]
+fn a_smaller_set_raises_the_alarm_and_keeps_those_without_stake_on_the_bench() {
+    let mut net = Net::new(6, 1, 2);
+    let liars = [(); 2].map(|()| back_falsely(&mut net).0);
+    let leaver = (0..6).find(|id| !liars.contains(id)).unwrap();
+    net.agree(leaver, &[crate::seats::vacate(leaver)]);
+    net.call_roll(48);
+    [63, 64].into_iter().for_each(|height| _ = net.ledger.govern(height, &[]));
+    assert_eq!(
+        Vec::from_iter(net.log(&[]).alarms.iter().map(|it| it.kind)),
+        [AlarmKind::BenchFull]
+    );
+    assert_eq!(liars.map(|liar| net.benched(liar)), [Some(BenchCause::Backer); 2]);
 }

@@ -147,6 +147,7 @@ impl Play<'_> {
         let (entries, petitions) = (self.entries(&before, height), self.petitions(&before, grows));
         let effects = self.net.after(SECOND / 2, &entries);
         self.follow(&effects);
+        self.check_bench();
         if self.rng.random_bool(0.15) {
             self.net.ledger.put_off_changes(height);
         }
@@ -157,6 +158,13 @@ impl Play<'_> {
             let Some(obstacle) = ledger.obstacle(open) else { continue };
             self.note(format!("{:?} in the way", std::mem::discriminant(&obstacle)), true);
         }
+    }
+
+    fn check_bench(&self) {
+        let (ledger, count) = (&self.net.ledger, self.seated.len());
+        let benched = Vec::from_iter(ledger.validators().iter().filter(|it| !it.may_vouch()));
+        assert!(benched.len() <= count / 3 || benched.iter().all(|it| it.stake == 0));
+        assert!(benched.len() + usize::from(ledger.rules().backers) <= quorum(count));
     }
 
     fn follow(&mut self, effects: &Effects) {
@@ -237,7 +245,6 @@ impl Play<'_> {
         assert!(stayers.len() >= least && ledger.novices().count() <= faulty, "the history");
         assert!(rules.validate().is_ok() && usize::from(accepting_margin(rules)) > faulty);
         assert!(ledger.skip_lists().all(|list| list.len() <= faulty));
-        assert!(ledger.validators().iter().filter(|it| !it.may_vouch()).count() <= faulty);
         // A block's set holds all of some era's, so any quorum of that era can close it.
         let is_whole = |case: &Case| self.seated.keys().all(|id| case.judges.contains(id));
         assert!(

@@ -31,13 +31,16 @@ pub fn vacate(validator: ValidatorId) -> Change {
     Change::VacateSeat { validator }
 }
 
-fn each(seats: impl IntoIterator<Item = ValidatorId>, change: fn(u16) -> Change) -> Vec<Change> {
+pub fn each(
+    seats: impl IntoIterator<Item = ValidatorId>,
+    change: fn(u16) -> Change,
+) -> Vec<Change> {
     seats.into_iter().map(change).collect()
 }
 
 impl Net {
     /// With all its approvals, and the arrivals that there is room for.
-    fn agree(&mut self, by: ValidatorId, changes: &[Change]) -> Petition {
+    pub fn agree(&mut self, by: ValidatorId, changes: &[Change]) -> Petition {
         let motion = propose(self, by, changes).unwrap();
         self.ledger.govern(1, &approvals(&motion, self.ledger.seats().ids()));
         self.ledger.govern(1, &arrivals(&motion));
@@ -45,25 +48,25 @@ impl Net {
     }
 
     /// Returns how many validators there are then.
-    fn end_era(&mut self) -> usize {
+    pub fn end_era(&mut self) -> usize {
         self.call_roll(48);
         [63, 64, 65].into_iter().for_each(|height| _ = self.ledger.govern(height, &[]));
         self.ledger.seats().count()
     }
 
-    fn settle_in(&mut self) {
+    pub fn settle_in(&mut self) {
         let novices = Vec::from_iter(self.ledger.novices());
         let word = |&validator: &_| Petition::Custody(signed(Custody { validator }));
         self.ledger.govern(1, &Vec::from_iter(novices.iter().map(word)));
         self.greet(novices);
     }
 
-    fn obstacle(&self) -> Option<Obstacle> {
+    pub fn obstacle(&self) -> Option<Obstacle> {
         self.ledger.obstacle(self.ledger.open_motions().next().unwrap())
     }
 
     /// Those whom leaders skip are dead.
-    fn call_roll(&mut self, height: u64) {
+    pub fn call_roll(&mut self, height: u64) {
         self.log(&[]);
         self.ledger.govern(height, &[]);
         let answers = |id: &_| self.ledger.owes_hello(*id) && !self.skipped.contains(id);
@@ -146,10 +149,8 @@ fn a_validator_can_neither_vacate_its_seat_alone_nor_put_that_off_by_moving() {
 }
 
 #[test]
-fn a_new_size_keeps_the_limits_on_the_rules_and_the_sampling_bound() {
+fn a_new_size_keeps_the_limits_on_the_rules() {
     for (validators, (backers, checkers), change, fitted) in [
-        (20, (1, 1), add(20), (1, 7)),
-        (1000, (3, 30), add(1000), (3, 32)),
         (33, (3, 30), vacate(1), (3, 29)),
         (7, (3, 2), vacate(1), (2, 2)),
         (5, (3, 2), add(5), (2, 2)),
@@ -169,7 +170,7 @@ fn a_new_size_keeps_the_limits_on_the_rules_and_the_sampling_bound() {
 #[test]
 fn open_rules_are_dropped_once_another_size_makes_them_unsafe_and_never_undo_that_size() {
     let mut net = Net::new(20, 1, 12);
-    let weak = propose(&mut net, 1, &[Change::Rules(rules(20, 1, 1))]).unwrap();
+    let weak = propose(&mut net, 1, &[Change::Rules(rules(20, 8, 1))]).unwrap();
     let sound = propose(&mut net, 2, &[Change::Rules(rules(20, 1, 10))]).unwrap();
     net.agree(0, &[add(20)]);
     assert_eq!(net.ledger.wants_petition(&approvals(&weak, 3..4)[0]), Err(Denial::UnknownMotion));

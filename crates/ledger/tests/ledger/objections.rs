@@ -1,0 +1,79 @@
+//! An objection gets its dispute, and a bad block's backers get their objection (N2, N3).
+
+use crate::harness::*;
+use lattice_ledger::{BenchCause, Class};
+use lattice_protocol::*;
+
+/// Of twelve, each number short of a quorum finds the block valid, at each place in its order.
+#[test]
+fn a_timeout_that_too_few_answer_ends_in_no_quorum_within_the_minute() {
+    for (voters, first) in (0..7).flat_map(|voters| (0..12).map(move |first| (voters, first))) {
+        for time_ms in [400, 1200] {
+            let mut net = Net::new(12, 3, 4);
+            let block = net.submit();
+            let mut order = net.order(block);
+            order.rotate_left(first);
+            net.log(&[report(order[voters], block, timeout())]);
+            net.read_all(&order[..voters], block, valid(time_ms));
+            let verdict = net.verdict_within(50);
+            assert_eq!(
+                (verdict.decision, verdict.alarm),
+                (Decision::Reject, Some(Alarm::NoQuorum))
+            );
+            assert!(verdict.closed_us >= verdict.disputed_us.unwrap() + 35 * SECOND);
+            assert_eq!(net.benched(order[voters]), Some(BenchCause::Objector));
+        }
+    }
+}
+
+#[test]
+fn a_good_block_whose_votes_come_late_still_gets_a_whole_window_for_its_reports() {
+    for silence_s in 0..46 {
+        let mut net = Net::new(12, 3, 4);
+        let block = net.submit();
+        net.log(&[report(0, block, timeout())]);
+        (0..silence_s).for_each(|_| _ = net.wait(1));
+        net.read_all(&net.unreported(block), block, valid(400));
+        for _ in 0..31 {
+            net.greet(0..12);
+            net.wait(1);
+        }
+        let verdict =
+            &net.report_all(&net.unreported(block), block, valid(400).guarded()).verdicts[0];
+        assert_eq!((verdict.decision, &verdict.slashed[..]), (Decision::Accept, &[0][..]));
+    }
+}
+
+/// A liar has backed it, and the other three have passed and run on.
+fn endless_block(overrun_s: u64, slowness: u32) -> (Net, BlockRef) {
+    let (overrun_us, check_limit_us) = (overrun_s * SECOND, 20 * SECOND);
+    let mut net = Net::cold(Rules { overrun_us, check_limit_us, ..rules(4, 1, 1) });
+    net.ledger = net.ledger.with_reference(Some(PROBE_NS / slowness));
+    net.greet(0..4);
+    let (block, _) = net.backed();
+    net.log(&Vec::from_iter(net.silent(block).into_iter().map(|by| pass(by, block))));
+    assert_eq!(net.open(block).class, Some(Class::Bad));
+    (net, block)
+}
+
+#[test]
+fn a_bad_block_waits_for_as_long_as_its_rules_and_machines_take_to_object() {
+    for (overrun_s, slowness) in [(3, 1), (3, 5), (3, 9), (6, 2), (14, 1), (18, 2), (20, 2)] {
+        let (mut net, block) = endless_block(overrun_s, slowness);
+        let backers = net.open(block).backers.clone();
+        assert_eq!(net.wait(overrun_s * u64::from(slowness) + 1).verdicts, []);
+        let objection = reading(Finding::Unfinished, overrun_s * 1000).guarded();
+        assert_eq!(
+            net.report_all(&net.unreported(block), block, objection).verdicts[0].slashed,
+            backers
+        );
+    }
+}
+
+#[test]
+fn it_keeps_its_minute_if_no_objection_comes() {
+    for (overrun_s, slowness, within_s) in [(3, 1, 12), (20, 1, 50), (20, 9, 50)] {
+        let verdict = endless_block(overrun_s, slowness).0.verdict_within(within_s);
+        assert_eq!(verdict.reason, Some(Reason::Refused));
+    }
+}
