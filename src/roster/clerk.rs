@@ -2,13 +2,15 @@
 
 use super::gap::Gap;
 use lattice_ledger::{Ledger, Obstacle, OpenMotion, with_fitting_rules};
-use lattice_protocol::{Change, Digest, Expiry, MAX_MOTION_CHANGES, SNAPSHOT_HEIGHTS, ValidatorId};
+use lattice_protocol::{
+    Change, Digest, Expiry, MAX_MOTION_CHANGES, Payroll, SNAPSHOT_HEIGHTS, ValidatorId,
+};
 
 /// One motion can so hold each group of a gap.
 const FEWEST_AUTHORS: usize = 4;
 /// How long a motion's newcomers wait for those of them who do not arrive.
 const PATIENCE_HEIGHTS: u64 = SNAPSHOT_HEIGHTS;
-/// The others are its expiry and its rules.
+/// The others are its expiry, and its rules or its mark as a payroll.
 const MOST_IN_A_PART: usize = MAX_MOTION_CHANGES - 2;
 /// An approval cannot be taken back, so a motion must not long outlast the election that it was for.
 const OPEN_FOR_US: u64 = 600_000_000;
@@ -19,12 +21,20 @@ pub struct Clerk {
     turn: Option<u64>,
 }
 
-/// Whether it holds changes of one group, no more than the rules that those require, and a near expiry.
+/// A part of one group, with the mark or the rules that it requires.
+fn completed(ledger: &Ledger, mut part: Vec<Change>) -> Vec<Change> {
+    if part.iter().any(|change| change.stake().is_some()) {
+        part.push(Payroll.into());
+    }
+    with_fitting_rules(&ledger.coming_rules(), part)
+}
+
+/// Whether it holds changes of one group, no more than those require, and a near expiry.
 fn matches(open: &OpenMotion, gap: &Gap, ledger: &Ledger) -> bool {
     let Some((last, changes)) = open.motion.changes.split_last() else { return false };
     let is_part_of = |group: &[Change]| {
         let held = Vec::from_iter(group.iter().filter(|it| changes.contains(it)).cloned());
-        !held.is_empty() && with_fitting_rules(&ledger.coming_rules(), held) == changes
+        !held.is_empty() && completed(ledger, held) == changes
     };
     last.expiry().is_some_and(|time_us| time_us <= ledger.now_us() + OPEN_FOR_US)
         && gap.groups().into_iter().any(is_part_of)
@@ -94,7 +104,7 @@ impl Clerk {
         let part = parts(gap, ledger, height).into_iter().nth(place.filter(|&it| it < authors)?)?;
         self.turn = Some(turn);
         let expiry = Expiry { time_us: ledger.now_us() + OPEN_FOR_US };
-        Some([with_fitting_rules(&ledger.coming_rules(), part), vec![expiry.into()]].concat())
+        Some([completed(ledger, part), vec![expiry.into()]].concat())
     }
 }
 

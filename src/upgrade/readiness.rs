@@ -184,6 +184,7 @@ mod tests {
                 novices,
                 vacates_after: None,
                 obstacle: None,
+                rotated: Vec::new(),
             },
         }
     }

@@ -102,6 +102,9 @@ impl Ledger {
             self.check_shards(motion)?;
             self.check_stakes(motion)?;
             self.governance.check_size(motion, (&self.rules, &self.seats))?;
+            if let Some(subject) = self.governance.premise_in_doubt(motion) {
+                return Err(Denial::AboutToChange(subject));
+            }
         }
         Ok(is_wanted)
     }
@@ -129,11 +132,8 @@ impl Ledger {
         for StakeChange { validator, revision, .. } in
             motion.changes.iter().filter_map(Change::stake)
         {
-            let gives_it = |it: &Change| it.gives_a_seat() && it.validator() == Some(validator);
             if !changed.insert(validator) {
                 return Err(Denial::StakedTwice(validator));
-            } else if self.governance.coming_changes().any(gives_it) {
-                return Err(Denial::SeatIsGiven(validator));
             } else if revision != self.stake_revision(validator) {
                 return Err(Denial::OtherStake(validator));
             }
@@ -146,14 +146,10 @@ impl Ledger {
         self.governance.stake_revisions.get(&validator).copied().unwrap_or(0)
     }
 
-    /// How many changes of stake have passed for the seat's present operator. One in the motion that
-    /// seated it counts too.
+    /// G10: how many of a roster's payments have passed for the seat's present operator.
     pub fn stake_changes(&self, validator: ValidatorId) -> u32 {
-        let keeps_it = |it: &&Change| !it.gives_a_seat() || it.validator() != Some(validator);
-        let coming =
-            self.governance.coming_changes().take_while(keeps_it).filter_map(Change::stake);
-        let made = self.governance.stake_changes.get(&validator).copied().unwrap_or(0);
-        made.wrapping_add(coming.filter(|stake| stake.validator == validator).count() as u32)
+        let governance = &self.governance;
+        governance.payments.count(validator, &governance.scheduled)
     }
 
     /// The changes with which the last height ended its era, if it did.

@@ -1,6 +1,12 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
-use crate::{SECOND_US, sizing, vacating::RollCall};
+use crate::{
+    SECOND_US, Subject,
+    payments::Payments,
+    premises::{Altered, rescues},
+    sizing,
+    vacating::RollCall,
+};
 use lattice_protocol::{
     Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Release, Rules,
     SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
@@ -13,7 +19,7 @@ use std::{
 
 const DAY_US: u64 = 24 * 3600 * SECOND_US;
 /// Long enough to gather approvals by hand.
-const OPEN_FOR_US: u64 = 30 * DAY_US;
+pub(crate) const OPEN_FOR_US: u64 = 30 * DAY_US;
 /// Every change lengthens every later proof, so a seat makes only a few alone, and then one a week.
 const OWN_MOTIONS_AT_ONCE: u64 = 4;
 const OWN_MOTION_EVERY_US: u64 = 7 * DAY_US;
@@ -62,8 +68,10 @@ pub enum Denial {
     RetiredShard(u16),
     #[error("one motion changes the stake of validator {0} twice")]
     StakedTwice(ValidatorId),
-    #[error("seat {0} is about to go to a new operator; its stake can be changed after that")]
-    SeatIsGiven(ValidatorId),
+    #[error(
+        "a motion that has passed is about to change {0}; once that is in force, see whether this one is still due"
+    )]
+    AboutToChange(Subject),
     #[error(
         "since it was made, another change of validator {0}'s stake has passed, or the seat has changed hands; see whether it is still due"
     )]
@@ -97,6 +105,8 @@ pub struct OpenMotion {
     pub arrived: Signers,
     /// At which it first had a quorum's approvals. It needs no more, however the seats change then.
     pub approved_height: Option<u64>,
+    /// The seats that it rescues, and whose holders have rotated their keys since it was logged.
+    pub rotated: Signers,
 }
 
 impl OpenMotion {
@@ -138,7 +148,7 @@ pub(crate) struct Authorship {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Governance {
-    authors: BTreeMap<ValidatorId, Authorship>,
+    pub authors: BTreeMap<ValidatorId, Authorship>,
     /// By author.
     pub open: BTreeMap<ValidatorId, OpenMotion>,
     /// By height, and then in the order in which they passed.
@@ -148,16 +158,15 @@ pub(crate) struct Governance {
     /// The beacons up to the end of the last era. `None` until an era has ended under protocol 3 or later.
     pub ticket_seed: Option<Digest>,
     /// What ends this era at the next snapshot height, unless a motion does.
-    owed_change: Option<Change>,
+    pub owed_change: Option<Change>,
     /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
     pub novices: Signers,
     /// See [`lattice_protocol::StakeChange::revision`]. A seat that is left out has 0.
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
-    /// How many changes of stake each seat's operator has had. One that is left out has had none.
-    pub stake_changes: BTreeMap<ValidatorId, u32>,
+    pub payments: Payments,
     pub roll_call: RollCall,
     /// The motions that vacate seats and passed in the last height, as they were before that.
-    vacating: Vec<OpenMotion>,
+    pub vacating: Vec<OpenMotion>,
 }
 
 /// The rules and the seats that are in force.
@@ -208,22 +217,6 @@ fn novices_after<'a>(novices: &Signers, motions: impl IntoIterator<Item = &'a Mo
 fn shared_key(motion: &Motion, other: &Motion) -> Option<ValidatorId> {
     let is_shared = |new| other.new_identities().any(|(_, theirs)| theirs.shares_a_key_with(new));
     motion.new_identities().find(|(_, new)| is_shared(new)).map(|(seat, _)| seat)
-}
-
-/// Whether `open` was made for a state that `passed` ends, and could silently undo it. A change of
-/// rules names all the rules, and a change to a seat was meant for the operator who had it.
-fn is_overtaken(open: &Motion, passed: &Motion) -> bool {
-    let is_given = |seat| seats_given(passed).any(|given| given == seat);
-    let is_staked = |seat| seats_staked(passed).any(|staked| staked == seat);
-    let opens_or_shuts =
-        |shard| passed.changes.iter().filter_map(Change::opening).any(|it| it.0 == shard);
-    open.new_rules().and(passed.new_rules()).is_some()
-        || open.changes.iter().filter_map(Change::shard).any(opens_or_shuts)
-        || seats_staked(open).any(|seat| is_given(seat) || is_staked(seat))
-        || open.changes.iter().filter_map(Change::validator).any(is_given)
-        || shared_key(open, passed).is_some()
-        || Release::named_by(&passed.changes)
-            .is_some_and(|it| Release::named_by(&open.changes) == Some(it))
 }
 
 fn without(seats: &Signers, validator: ValidatorId) -> Signers {
@@ -449,6 +442,7 @@ impl Governance {
                 expires_us,
                 arrived: <_>::default(),
                 approved_height: None,
+                rotated: <_>::default(),
             };
             self.open.insert(open.motion.validator, open);
         }
@@ -513,7 +507,7 @@ impl Governance {
     fn schedule(&mut self, soonest: u64, motion: Arc<Motion>, present: Present) {
         let last = self.scheduled.last().filter(|_| !motion.vacates());
         let height = soonest.max(last.map_or(0, |last| last.height));
-        self.open.retain(|_, open| !is_overtaken(&open.motion, &motion));
+        self.drop_outdated(&motion);
         seats_staked(&motion).for_each(|seat| revise(&mut self.stake_revisions, seat));
         let moves_limits = motion.changes.iter().any(Change::alters_rules);
         let place = self.scheduled.partition_point(|passed| passed.height <= height);
@@ -522,6 +516,28 @@ impl Governance {
             let coming = self.coming(present);
             self.open.retain(|_, open| check_size(&open.motion, &coming).is_ok());
         }
+    }
+
+    /// G3
+    fn drop_outdated(&mut self, passed: &Motion) {
+        let altered = Altered::by(&passed.changes);
+        self.open.retain(|_, open| {
+            let is_rescue = passed.is_own() && rescues(&open.motion, passed.validator);
+            if is_rescue && passed.own_keys().is_some() {
+                open.rotated.insert(passed.validator);
+            }
+            shared_key(&open.motion, passed).is_none()
+                && (is_rescue || !altered.outdates(&open.motion))
+        });
+    }
+
+    /// G3, for a motion that is logged now. A seat's own passes at once, and has G2's limits instead.
+    pub fn premise_in_doubt(&self, motion: &Motion) -> Option<Subject> {
+        let passed = self.scheduled.iter().map(|passed| &passed.motion);
+        let binding = passed.filter(|it| !(it.is_own() && rescues(motion, it.validator)));
+        Altered::by(binding.flat_map(|it| &it.changes))
+            .leaves_in_doubt(motion)
+            .filter(|_| !motion.is_own())
     }
 
     /// Whether [`Self::end_height`] would change anything. In most heights it would not.
@@ -552,12 +568,8 @@ impl Governance {
             open.approvals =
                 open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();
         }
-        for change in &self.enacted {
-            change.stake().inspect(|stake| revise(&mut self.stake_changes, stake.validator));
-            let Some(validator) = change.validator().filter(|_| change.gives_a_seat()) else {
-                continue;
-            };
-            self.stake_changes.remove(&validator);
+        due.iter().for_each(|passed| self.payments.enact(passed));
+        for validator in due.iter().flat_map(|passed| seats_given(&passed.motion)) {
             self.authors.entry(validator).or_default().rested_us = 0;
             revise(&mut self.stake_revisions, validator);
         }

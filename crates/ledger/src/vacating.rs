@@ -3,8 +3,8 @@
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenBlock, OpenMotion, Validator, governance::NOTICE_HEIGHTS};
-use lattice_protocol::{Change, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
+use crate::{Ledger, OpenBlock, OpenMotion, governance::NOTICE_HEIGHTS};
+use lattice_protocol::{Change, Hello, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -15,7 +15,9 @@ pub enum Obstacle {
     OtherLeavers,
     #[error("the new holders of seats {0:?} have yet to fetch the whole history")]
     Novices(Vec<ValidatorId>),
-    #[error("no quorum would stay, since validators {0:?} did not answer the last roll call")]
+    #[error(
+        "no quorum would stay, since validators {0:?} did not answer the last roll call, or have new keys that cannot answer until they are in force"
+    )]
     Absent(Vec<ValidatorId>),
     #[error("seats are being added, or a block from before that is still open")]
     Growth,
@@ -28,35 +30,44 @@ pub enum Obstacle {
 pub(crate) struct RollCall {
     /// The log time at which it began, while it is under way.
     since_us: Option<u64>,
+    answered: Signers,
     /// Those who did not answer the last one.
     missed: Signers,
 }
 
 impl RollCall {
     /// Whether it had begun by that log time, and the validator has yet to answer.
-    pub fn awaits(&self, validator: &Validator, at_us: u64) -> bool {
+    pub fn awaits(&self, validator: ValidatorId, at_us: u64) -> bool {
         self.since_us.is_some_and(|since_us| since_us <= at_us)
-            && validator.heard_us < self.since_us
+            && !self.answered.contains(validator)
     }
 }
 
 impl Ledger {
     /// G12: whether a hello of this validator would answer a roll call.
     pub fn is_called(&self, id: ValidatorId) -> bool {
-        self.seats.contains(id) && self.governance.roll_call.awaits(self.validator(id), self.now_us)
+        self.seats.contains(id) && self.governance.roll_call.awaits(id, self.now_us)
+    }
+
+    /// Only a hello shows when its author was alive. Any other entry may be old, or come from a client.
+    pub(crate) fn note_answer_to_roll_call(&mut self, hello: &Hello) {
+        if self.governance.roll_call.awaits(hello.validator, hello.seen_us) {
+            Arc::make_mut(&mut self.governance).roll_call.answered.insert(hello.validator);
+        }
     }
 
     /// The last step of every height.
     pub(crate) fn advance_vacatings(&mut self, height: u64) {
         let handover = height.next_multiple_of(SNAPSHOT_HEIGHTS);
-        let RollCall { since_us, missed } = &self.governance.roll_call;
+        let RollCall { since_us, missed, .. } = &self.governance.roll_call;
         if height + NOTICE_HEIGHTS == handover {
-            let call = RollCall { since_us: Some(self.now_us), missed: missed.clone() };
+            let call =
+                RollCall { since_us: Some(self.now_us), missed: missed.clone(), ..<_>::default() };
             let call = self.ready_to_vacate(handover).next().map(|_| call).unwrap_or_default();
             Arc::make_mut(&mut self.governance).roll_call = call;
         } else if height + 1 == handover && since_us.is_some() {
             let missed = self.seats.ids().filter(|&id| self.is_called(id)).collect();
-            Arc::make_mut(&mut self.governance).roll_call = RollCall { since_us: None, missed };
+            Arc::make_mut(&mut self.governance).roll_call = RollCall { missed, ..<_>::default() };
             self.pass_vacatings(handover);
         }
     }
@@ -112,8 +123,12 @@ impl Ledger {
         if let Some(leaver) = self.blocks.iter().find_map(staked_leaver) {
             return Some(Obstacle::Staked(leaver));
         }
-        let missed = self.governance.roll_call.missed.iter();
-        let missed = Vec::from_iter(missed.filter(|&id| staying.contains(id)));
+        // A key that is about to lose its seat cannot answer for the next, which may have no node.
+        let new_keys =
+            Signers::from_iter(changes().filter_map(Change::new_identity).map(|(seat, _)| seat));
+        let is_missed =
+            |&id: &_| new_keys.contains(id) || self.governance.roll_call.missed.contains(id);
+        let missed = Vec::from_iter(staying.ids().filter(is_missed));
         (missed.len() > staying.faulty()).then_some(Obstacle::Absent(missed))
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::{
     Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS,
-    MAX_VALIDATORS, Release, Rules, RulesError, Seats, StakeChange, Statement, ValidatorId, points,
+    MAX_VALIDATORS, Payroll, Release, Rules, RulesError, Seats, StakeChange, Statement,
+    ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
 use std::{cell::LazyCell, collections::BTreeMap, slice};
@@ -265,7 +266,7 @@ impl Change {
                 Err(ChangeError::ProducerKey(*shard))
             }
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
-            _ if self.expiry().is_some() => Ok(()),
+            _ if self.expiry().is_some() || *self == Payroll.into() => Ok(()),
             _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {
                 let stake = self.stake().ok_or(ChangeError::Extension)?;

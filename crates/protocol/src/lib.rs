@@ -52,7 +52,7 @@ pub use proof::{Finality, Proof, ProofError, VoteKind};
 pub use release::Release;
 pub use rules::{BLOCK_LIFE_US, Factor, MAX_SHARDS, Rules, RulesError};
 pub use seats::{MAX_VALIDATORS, MIN_VALIDATORS, Seats};
-pub use stake::{INITIAL_STAKE, MAX_AMOUNT, StakeChange};
+pub use stake::{INITIAL_STAKE, MAX_AMOUNT, Payroll, StakeChange};
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
 pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, Side, Verdict};
 pub use work::{Work, WorkError, WorkProof};

@@ -1,6 +1,6 @@
 //! A quorum's change to one operator's stake.
 
-use crate::{Change, Extension, ValidatorId};
+use crate::{Change, Extension, Motion, ValidatorId};
 
 /// What a new operator has, and each validator of a genesis that lists no stakes.
 pub const INITIAL_STAKE: u64 = 1_000_000_000;
@@ -8,6 +8,7 @@ pub const INITIAL_STAKE: u64 = 1_000_000_000;
 pub const MAX_AMOUNT: u64 = 1_000_000_000_000_000;
 
 const TAG: &[u8] = b"stake";
+const PAYROLL: &[u8] = b"payroll";
 
 /// It names an amount and no total, so it cannot undo a slash that comes while it is under way. It
 /// travels as a [`Change::Extension`], which the verifiers of earlier releases hash and pass over.
@@ -42,5 +43,21 @@ impl From<StakeChange> for Change {
         let fields =
             [TAG, &validator.to_be_bytes(), &revision.to_be_bytes(), &amount.to_be_bytes()];
         Self::Extension(Extension(fields.concat()))
+    }
+}
+
+/// Marks a motion's changes of stake as a roster's payments, which the ledger counts. It too travels
+/// as a [`Change::Extension`].
+pub struct Payroll;
+
+impl From<Payroll> for Change {
+    fn from(_: Payroll) -> Self {
+        Self::Extension(Extension(PAYROLL.into()))
+    }
+}
+
+impl Motion {
+    pub fn is_payroll(&self) -> bool {
+        self.changes.contains(&Payroll.into())
     }
 }

@@ -3,7 +3,8 @@
 use super::Outcome;
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    Change, Digest, Handover, HexBytes, Motion, Release, Rules, StakeChange, Tenure, ValidatorId,
+    Change, Digest, Handover, HexBytes, Motion, Payroll, Release, Rules, StakeChange, Tenure,
+    ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -39,6 +40,9 @@ pub enum Stage {
         /// What would keep it from that as things stand, in words.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         obstacle: Option<String>,
+        /// The seats whose keys it would replace, and whose holders have rotated them since it was made.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        rotated: Vec<ValidatorId>,
     },
     Passed {
         /// The last height before it is in force.
@@ -145,6 +149,7 @@ impl MotionEntry {
                 novices: ledger.novices_awaited_by(open),
                 vacates_after: open.earliest_vacating(),
                 obstacle: ledger.obstacle(open).map(|obstacle| obstacle.to_string()),
+                rotated: open.rotated.iter().collect(),
             },
         }))
     }
@@ -187,13 +192,19 @@ impl Stage {
             Self::Open { vacates_after: Some(height), .. } => {
                 format!("approved, and in force after height {height} at the earliest")
             }
-            Self::Open { approvals, expires_us, .. } => {
+            Self::Open { approvals, expires_us, rotated, .. } => {
                 let hours = expires_us.saturating_sub(now_us).div_ceil(3_600_000_000);
                 let left = match hours {
                     ..=48 => format!("{hours} h"),
                     _ => format!("{} days", hours.div_ceil(24)),
                 };
-                format!("{} of {quorum} approvals, open for {left}", approvals.len())
+                let caution = match &rotated[..] {
+                    [] => String::new(),
+                    seats => format!(
+                        "; seats {seats:?} have changed their keys since it was made, and it would replace the new ones"
+                    ),
+                };
+                format!("{} of {quorum} approvals, open for {left}{caution}", approvals.len())
             }
         }
     }
@@ -247,6 +258,9 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
         Change::RetireShard { shard } => format!("shard {shard} is retired, and its verdicts stay"),
         Change::Extension(_) if let Some(time_us) = change.expiry() => {
             format!("the motion must pass by second {} of log time", time_us / 1_000_000)
+        }
+        Change::Extension(_) if *change == Payroll.into() => {
+            "these changes of stake are the roster's next payments".into()
         }
         Change::Extension(_) => match change.stake() {
             Some(StakeChange { validator, revision, amount }) => {

@@ -76,7 +76,7 @@ pub struct Authorship {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Governance {
-    authors: BTreeMap<ValidatorId, Authorship>,
+    pub authors: BTreeMap<ValidatorId, Authorship>,
     /// By author.
     pub open: BTreeMap<ValidatorId, OpenMotion>,
     /// By height, and then in the order in which they passed.
@@ -86,7 +86,7 @@ pub struct Governance {
     /// The beacons up to the end of the last era. `None` until an era has ended under protocol 3 or later.
     pub ticket_seed: Option<Digest>,
     /// What ends this era at the next snapshot height, unless a motion does.
-    owed_change: Option<Change>,
+    pub owed_change: Option<Change>,
     /// The seats that a quorum has given to new keys, which have yet to say that they hold the history.
     pub novices: Signers,
     /// See [`lattice_protocol::StakeChange::revision`]. A seat that is left out has 0.
@@ -95,7 +95,7 @@ pub struct Governance {
     pub stake_changes: BTreeMap<ValidatorId, u32>,
     pub roll_call: RollCall,
     /// The motions that vacate seats and passed in the last height, as they were before that.
-    vacating: Vec<OpenMotion>,
+    pub vacating: Vec<OpenMotion>,
 }
 
 /// The rules and the seats that are in force.

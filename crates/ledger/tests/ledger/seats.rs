@@ -124,12 +124,13 @@ fn a_seat_is_added_once_under_any_free_number_and_vacated_once() {
 }
 
 #[test]
-fn changes_of_stake_are_counted_for_each_operator_as_they_pass() {
+fn only_a_rosters_payments_are_counted_for_each_operator_as_they_pass() {
     let mut net = Net::new(7, 1, 2);
     for (changes, counts) in [
-        (vec![add(7), stake(7, 0, 5)], [0, 1]),
-        (vec![stake(7, 2, 5)], [2, 2]),
-        (vec![seat(7, 0)], [2, 0]),
+        (vec![add(7), stake(7, 0, 5), Payroll.into()], [0, 1]),
+        (vec![stake(7, 2, 5), Payroll.into()], [2, 2]),
+        (vec![stake(7, 3, 5), Expiry { time_us: u64::MAX }.into()], [2, 2]),
+        (vec![seat(7, 0), stake(7, 4, 5)], [2, 0]),
     ] {
         net.agree(0, &changes);
         let once_passed = net.ledger.stake_changes(7);

@@ -1,0 +1,100 @@
+//! What a motion takes for granted (G3): each thing that it changes is as it was at the motion's
+//! logging, and so is the operator whose thing that is. Approvals cannot be taken back, so a motion
+//! that outlived its premises could undo a newer one on a single late approval.
+
+use lattice_protocol::{Change, Motion, Release, ValidatorId};
+use std::{fmt, slice};
+
+/// A thing that motions can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// Who holds the seat, if anyone does.
+    Tenure(ValidatorId),
+    Keys(ValidatorId),
+    Address(ValidatorId),
+    Stake(ValidatorId),
+    Shard(u16),
+    Rules,
+    Release(Release),
+}
+
+impl Subject {
+    fn altered_by(change: &Change) -> Vec<Self> {
+        match *change {
+            Change::Keys { validator, .. } => vec![Self::Keys(validator)],
+            Change::Address { validator, .. } => vec![Self::Address(validator)],
+            Change::Seat { validator, .. }
+            | Change::AddSeat { validator, .. }
+            | Change::VacateSeat { validator } => {
+                vec![Self::Tenure(validator), Self::Keys(validator), Self::Address(validator)]
+            }
+            Change::Producer { shard, .. }
+            | Change::AddShard { shard, .. }
+            | Change::RetireShard { shard } => vec![Self::Shard(shard)],
+            Change::Rules(_) => vec![Self::Rules],
+            Change::Extension(_) => {
+                let release = Release::named_by(slice::from_ref(change)).map(Self::Release);
+                Vec::from_iter(change.stake().map(|it| Self::Stake(it.validator)).or(release))
+            }
+        }
+    }
+
+    fn presumed_by(change: &Change) -> impl Iterator<Item = Self> {
+        Self::altered_by(change).into_iter().flat_map(|it| it.tenure().into_iter().chain([it]))
+    }
+
+    fn tenure(self) -> Option<Self> {
+        match self {
+            Self::Keys(seat) | Self::Address(seat) | Self::Stake(seat) => Some(Self::Tenure(seat)),
+            _ => None,
+        }
+    }
+
+    /// Whether the change says which state of this it was made for, so that it can follow one that has
+    /// passed: by the rules that it amends (G1), by whether the shard is open (G9), or by its revision (G10).
+    fn is_stated_by(self, change: &Change) -> bool {
+        matches!(self, Self::Rules | Self::Stake(_) | Self::Release(_))
+            || change.opening().is_some()
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tenure(seat) => write!(f, "the operator of seat {seat}"),
+            Self::Keys(seat) => write!(f, "the keys of validator {seat}"),
+            Self::Address(seat) => write!(f, "the address of validator {seat}"),
+            Self::Stake(seat) => write!(f, "the stake of validator {seat}"),
+            Self::Shard(shard) => write!(f, "shard {shard}"),
+            Self::Rules => f.write_str("the rules"),
+            Self::Release(_) => f.write_str("the release"),
+        }
+    }
+}
+
+/// What motions that have passed are about to change.
+pub(crate) struct Altered(Vec<Subject>);
+
+impl Altered {
+    pub fn by<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Self {
+        Self(changes.into_iter().flat_map(Subject::altered_by).collect())
+    }
+
+    /// For a motion that was logged before they passed.
+    pub fn outdates(&self, motion: &Motion) -> bool {
+        motion.changes.iter().flat_map(Subject::presumed_by).any(|it| self.0.contains(&it))
+    }
+
+    /// For one that comes after: a thing of which it may mean either the present state or the coming one.
+    pub fn leaves_in_doubt(&self, motion: &Motion) -> Option<Subject> {
+        motion.changes.iter().find_map(|change| {
+            Subject::presumed_by(change).find(|it| self.0.contains(it) && !it.is_stated_by(change))
+        })
+    }
+}
+
+/// Whether it takes the seat from whoever has its key now. A thief must not shake that off by
+/// rotating or moving, so the seat's own motions do not outdate it.
+pub(crate) fn rescues(motion: &Motion, seat: ValidatorId) -> bool {
+    Altered::by(&motion.changes).0.contains(&Subject::Keys(seat))
+}

@@ -1,0 +1,53 @@
+//! Motions that an earlier protocol left open.
+
+use crate::{
+    changes::{approvals, keys},
+    harness::*,
+    stakes::stake,
+};
+use lattice_frozen::{FrozenLedger, inheritance::OpenMotion};
+use lattice_ledger::Ledger;
+use lattice_protocol::*;
+use std::sync::Arc;
+
+/// The network came to protocol 5 at second 100, and seat 3 changed hands at second 200.
+fn inherit(changes: Vec<Change>, logged_s: u64) -> Ledger {
+    let genesis = Genesis { version: 5, ..Genesis::for_test(0, rules(4, 1, 1), |_| String::new()) };
+    let mut old = FrozenLedger::genesis(&genesis).unwrap().inheritance();
+    for (validator, since_s) in old.roster.validators.iter_mut().zip([100, 100, 100, 200]) {
+        validator.service.since_us = since_s * SECOND;
+    }
+    let motion = Arc::new(Motion { validator: 0, serial: 0, changes });
+    let expires_us = motion.expiry().unwrap_or((logged_s + 30 * 24 * 3600) * SECOND);
+    let (approvals, arrived, approved_height) = <_>::default();
+    let open =
+        OpenMotion { id: motion.id(), motion, approvals, expires_us, arrived, approved_height };
+    Arc::make_mut(&mut old.governance).open.insert(0, open);
+    old.into()
+}
+
+#[test]
+fn one_that_is_older_than_its_premises_can_show_is_dropped() {
+    let producer = Change::Producer { shard: 0, key: HexBytes([1; 32]) };
+    let new_rules = Change::Rules(rules(4, 1, 2));
+    for (change, first_s) in [(producer, 0), (keys(2, 0), 0), (new_rules, 101), (keys(3, 0), 201)] {
+        for logged_s in [50, 100, 101, 200, 201] {
+            let count = inherit(vec![change.clone()], logged_s).open_motions().count();
+            assert_eq!(count == 1, logged_s >= first_s, "{change:?} from second {logged_s}");
+        }
+    }
+}
+
+#[test]
+fn a_rosters_payment_still_takes_its_number_and_a_change_by_hand_takes_none() {
+    let (payment, expiry) = (stake(1, 0, 5), Expiry { time_us: 600 * SECOND }.into());
+    for (changes, count) in [(vec![payment.clone(), expiry], 1), (vec![payment], 0)] {
+        let mut ledger = inherit(changes, 300);
+        let motion = Motion::clone(&ledger.open_motions().next().unwrap().motion);
+        for height in [1, 64] {
+            ledger.govern(height, &approvals(&Petition::Motion(signed(motion.clone())), 0..3));
+            assert_eq!(ledger.stake_changes(1), count);
+        }
+        assert_eq!(ledger.validator(1).stake, INITIAL_STAKE + 5);
+    }
+}
