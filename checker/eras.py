@@ -13,6 +13,7 @@ from checker.formats import Json
 ERA_VIEWS = 10_000_000_000
 KINDS = {"keys": 0, "address": 1, "seat": 2, "add-seat": 8, "vacate-seat": 9}
 NEW_OPERATOR = ("seat", "add-seat")
+GROWN = b"grown".hex()
 FULL_STAKE = 1_000_000_000
 STAKE_CHANGE = struct.Struct(">5sHIq")
 Operator = tuple[int, int]
@@ -168,26 +169,38 @@ class Eras:
         return is_open
 
     def judges_of(self, verdict: Json) -> frozenset[int]:
-        """The seats when its block was logged, less those that were vacated without a report."""
+        """The seats at its end, and those that were vacated after they had reported."""
         reporters = {report["validator"] for report in verdict.get("reports", [])}
-        seats = seats_of(self._logged_in(verdict))
-        return frozenset(it for it in seats if it in reporters or self._stays(verdict, it))
+        seats = seats_of(self.committees[self._era_at(verdict["closed_us"])])
+        if not self._do_added_seats_judge(verdict):
+            seats = frozenset(seat for seat in seats if self._stays(verdict, seat))
+        return seats | {seat for seat in reporters if self.tenures_during(verdict, seat)}
+
+    def _do_added_seats_judge(self, verdict: Json) -> bool:
+        """They do from protocol 6 on, and a dispute must say so."""
+        if verdict.get("disputed"):
+            return bool(verdict.get("extension") == GROWN)
+        last = self.handovers[: self._era_at(verdict["closed_us"])][-1:]
+        return any(formats.header_version(handover["header"]) >= 6 for handover in last)
 
     def rules_of(self, verdict: Json) -> Json:
-        rules = self._logged_in(verdict)["rules"]
+        rules = self.committees[self._era_at(verdict["logged_us"])]["rules"]
         times_us = (handover["header"]["time_us"] for handover in self.handovers)
         spans_eras = any(verdict["logged_us"] <= us < verdict["closed_us"] for us in times_us)
         return rules | {"validators": len(self.judges_of(verdict))} if spans_eras else rules
 
-    def _logged_in(self, verdict: Json) -> Json:
-        era = sum(h["header"]["time_us"] < verdict["logged_us"] for h in self.handovers)
-        return self.committees[era]
+    def _era_at(self, time_us: int) -> int:
+        return sum(handover["header"]["time_us"] < time_us for handover in self.handovers)
 
     def quorum_of(self, verdict: Json) -> int:
         return formats.quorum(self.rules_of(verdict))
 
     def tenures_during(self, verdict: Json, validator: int) -> list[Tenure]:
-        """Those with a say in the block. A seat that is added has none in older blocks."""
+        """Those with a say in the block."""
+        if self._do_added_seats_judge(verdict):
+            first_us, last_us = verdict["logged_us"], verdict["closed_us"]
+            own = self.tenures.get(validator, [])
+            return [each for each in own if each.after_us < last_us and first_us <= each.until_us]
         tenures: list[Tenure] = []
         held_until_us = verdict["logged_us"] - 1
         for tenure in self.tenures.get(validator, []):

@@ -142,13 +142,16 @@ pub fn check(succession: &mut Succession, proved: &ProvedVerdict) -> anyhow::Res
     let seats = LazyCell::new(|| succession.seats_at(verdict.logged_us));
     for report in &verdict.reports {
         let validator = report.validator;
-        ensure!(seats.contains(validator), "seat {validator} was vacant when the block was logged");
+        ensure!(
+            verdict.has_grown() || seats.contains(validator),
+            "seat {validator} was vacant when the block was logged"
+        );
         succession.signer_of(verdict, report).ok_or(SignatureError::NotValidator(validator))?;
         let is_derived = report.estimate_us == report.reading().estimate_us();
         ensure!(is_derived, "validator {validator}'s estimate is not its time ÷ ratio");
     }
     // A protocol that judges by another rule says so there. The quorum's word must then do.
-    if !verdict.extension.is_empty() {
+    if !verdict.has_known_rule() {
         return Ok(());
     }
     if verdict.disputed {

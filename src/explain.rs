@@ -127,7 +127,7 @@ impl Explanation {
         let signer = report.and_then(|report| succession.signer_of(verdict, report));
         let holder = signer
             .or_else(|| succession.tenures(validator).into_iter().rfind(|it| it.overlaps(verdict)));
-        let is_known = verdict.extension.is_empty();
+        let is_known = verdict.has_known_rule();
         let span = report.filter(|_| is_known).map(|report| Claim::from(report).span(rules));
         let bounds = lattice_rules::judge(rules, &verdict.reports).bounds.filter(|_| is_known);
         let (reason, penalty_percent) = match (span, bounds) {

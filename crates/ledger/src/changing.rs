@@ -28,6 +28,7 @@ impl Ledger {
             Arc::make_mut(&mut self.governance).end_height((height, self.now_us), beacon);
             self.hand_over(&self.governance.clone().enacted, height);
         }
+        self.detain_leavers(height);
         self.advance_vacatings(height);
         self.legacy.prune(&self.blocks);
         counted
@@ -53,6 +54,7 @@ impl Ledger {
             self.orders.refit_lists(&former, &self.seats);
             Arc::make_mut(&mut self.governance).recount((&self.rules, &self.seats), height);
         }
+        self.hand_over_blocks(changes.iter().any(Change::gives_a_seat));
     }
 
     /// The operator's machine is gone. What it has staked still counts.
@@ -71,13 +73,7 @@ impl Ledger {
                 self.legacy.keep_leaver(validator, self.roster.get(validator).stake, &self.blocks);
                 self.roster.reseat(validator, self.now_us);
             }
-            Change::VacateSeat { validator } => {
-                self.unseat(validator);
-                for block in self.open_references() {
-                    let rules = self.rules_for(&block).clone();
-                    self.blocks.get_mut(&block).vacate(rules, validator, self.now_us);
-                }
-            }
+            Change::VacateSeat { validator } => self.unseat(validator),
             Change::Producer { shard, .. } => self.blocks.change_key(shard),
             Change::AddShard { shard, .. } => self.blocks.add_shard(shard),
             Change::RetireShard { shard } => {
@@ -221,7 +217,7 @@ impl Ledger {
     /// Those that were in force when it was logged, for as many validators as its set has now.
     pub fn rules_of<'a>(&'a self, open: &'a OpenBlock) -> &'a Rules {
         let former = || former_at(&self.legacy.rules, open.logged_us);
-        open.reduced_rules.as_deref().or_else(former).unwrap_or(&self.rules)
+        open.resized_rules.as_deref().or_else(former).unwrap_or(&self.rules)
     }
 
     /// Those that vote in the next height.

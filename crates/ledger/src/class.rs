@@ -68,9 +68,8 @@ fn are_the_silent_gone(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us:
     voters(open).all(|id| open.vote(id).is_cast() || is_gone(id))
 }
 
-/// Those of the set in which it was logged who still hold their seats.
 fn voters(open: &OpenBlock) -> impl Iterator<Item = ValidatorId> {
-    open.order.validators.iter().copied().filter(|&id| open.has_say(id))
+    open.order.validators.iter().copied()
 }
 
 /// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.

@@ -165,6 +165,8 @@ pub(crate) struct Governance {
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
     pub payments: Payments,
     pub roll_call: RollCall,
+    /// G6: a handover that sends operators away is next, or has been put off.
+    pub are_leavers_due: bool,
     /// The motions that vacate seats and passed in the last height, as they were before that.
     pub vacating: Vec<OpenMotion>,
 }
@@ -317,8 +319,15 @@ impl Governance {
         }
     }
 
+    /// G6, G12: whether a handover would have to wait for a further report by this operator.
+    pub fn is_leaving(&self, validator: ValidatorId) -> bool {
+        self.motion_vacating(validator).is_some()
+            || (self.are_leavers_due
+                && self.coming_changes().any(|it| it.unseats() == Some(validator)))
+    }
+
     /// The id of an approved motion that vacates seats, and sends this one's operator away.
-    pub fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
+    fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
         let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
         let unseats_it = |change: &Change| change.unseats() == Some(validator);
         approved
@@ -558,7 +567,7 @@ impl Governance {
         let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
         self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
         if !self.enacted.is_empty() {
-            self.ticket_seed = Some(beacon);
+            (self.ticket_seed, self.are_leavers_due) = (Some(beacon), false);
         }
         let loses_keys = |it: &Change| it.new_identity().map(|(seat, _)| seat).or(it.vacated());
         let silenced = Signers::from_iter(self.enacted.iter().filter_map(loses_keys));

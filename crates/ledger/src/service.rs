@@ -20,7 +20,7 @@ const SLOWEST_RATIO: u64 = 100;
 /// The counts are those of [`Work`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Service {
-    since_us: u64,
+    pub(crate) since_us: u64,
     readings: u64,
     passes: u64,
     reports: u64,

@@ -3,7 +3,7 @@
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenBlock, OpenMotion, governance::NOTICE_HEIGHTS};
+use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS};
 use lattice_protocol::{Change, Hello, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -19,9 +19,7 @@ pub enum Obstacle {
         "no quorum would stay, since validators {0:?} did not answer the last roll call, or have new keys that cannot answer until they are in force"
     )]
     Absent(Vec<ValidatorId>),
-    #[error("seats are being added, or a block from before that is still open")]
-    Growth,
-    #[error("the leaver of seat {0} has a plain report on a block that is still open")]
+    #[error("the leaver of seat {0} must first answer for its report on an open block")]
     Staked(ValidatorId),
 }
 
@@ -102,25 +100,12 @@ impl Ledger {
         if changes().filter_map(Change::unseats).count() > self.seats.faulty() {
             return Some(Obstacle::OtherLeavers);
         }
-        // An open block would be left with a part of the new set, in which liars may be over a third.
-        let lacks_newcomers = |block: &OpenBlock| !self.seats.ids().all(|id| block.has_say(id));
-        let oldest = self.blocks.iter().min_by_key(|block| block.logged_us);
-        if changes().any(Change::adds_a_seat) || oldest.is_some_and(lacks_newcomers) {
-            return Some(Obstacle::Growth);
-        }
         let novices = self.governance.novices_in_the_way(&open.motion, &self.rules);
         if !novices.is_empty() {
             return Some(Obstacle::Novices(novices));
         }
         let staying = self.seats.after(changes());
-        // It would stay in the block's set, where it could bring the liars to over a third.
-        let leavers = Signers::from_iter(changes().filter_map(Change::unseats));
-        let staked_leaver = |block: &OpenBlock| {
-            block
-                .plain_reporters()
-                .find(|&id| leavers.contains(id) || self.legacy.has_left(id, &block.reference))
-        };
-        if let Some(leaver) = self.blocks.iter().find_map(staked_leaver) {
+        if let Some(leaver) = self.bound_leaver(changes()) {
             return Some(Obstacle::Staked(leaver));
         }
         // A key that is about to lose its seat cannot answer for the next, which may have no node.

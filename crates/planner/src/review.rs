@@ -35,6 +35,7 @@ impl Review<'_> {
             let mut plan = old.next_if(|it| it.block == open.reference).unwrap_or_else(|| {
                 Plan::new(open, turns.ticket(self.settings, open), data_waits.next())
             });
+            plan.shares.make_room(open.votes.len());
             let [supporting, opposed] = self.trusted_votes(open, &plan);
             plan.is_stranger = length_us.is_none();
             let usual_us = length_us.unwrap_or(self.forecast.span_us(self.settings.first_guess));

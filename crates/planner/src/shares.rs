@@ -43,6 +43,11 @@ impl Shares {
         Self { indices: vec![u16::MAX; validators], held: Vec::new() }
     }
 
+    /// Seats can be added while its block is open.
+    pub fn make_room(&mut self, validators: usize) {
+        self.indices.resize(validators, u16::MAX);
+    }
+
     pub fn get(&self, validator: ValidatorId) -> &Share {
         let index = self.indices.get(usize::from(validator));
         index.and_then(|&index| self.held.get(usize::from(index))).unwrap_or(&NO_PART)

@@ -13,7 +13,7 @@ pub fn opener<'a>(rules: &Rules, reports: &'a [Evidence]) -> Option<&'a Evidence
 
 /// Those whom this verdict benched (V2). Protocol 1's grounds and a later one's are not retold.
 pub fn benchings(rules: &Rules, verdict: &Verdict) -> Vec<Sanction> {
-    if verdict.version() == 1 || !verdict.extension.is_empty() {
+    if verdict.version() == 1 || !verdict.has_known_rule() {
         return Vec::new();
     }
     let reports = &verdict.reports;

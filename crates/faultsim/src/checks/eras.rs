@@ -37,10 +37,10 @@ impl Eras {
         set
     }
 
-    /// The set in which its block was logged.
+    /// The set in which it was reached.
     pub fn judges_of(&self, verdict: &Verdict) -> Set {
         let handovers = self.succession.handovers();
-        self.set_in(handovers.partition_point(|it| it.header.time_us < verdict.logged_us) as u64)
+        self.set_in(handovers.partition_point(|it| it.header.time_us < verdict.closed_us) as u64)
     }
 
     pub fn latest_set(&self) -> Set {
@@ -108,8 +108,9 @@ impl Eras {
             .find(|report| self.succession.signer_of(verdict, report).is_none());
         ensure!(stray.is_none(), "replaced key: {stray:?} counted in {verdict:?}");
         let judges = self.judges_of(verdict);
-        let stray = verdict.reports.iter().find(|report| !judges.contains(&report.validator));
-        ensure!(stray.is_none(), "era: {stray:?} is not of the set that logged {verdict:?}");
+        let mut plain = verdict.reports.iter().filter(|report| !report.reading().is_guarded());
+        let stray = plain.find(|report| !judges.contains(&report.validator));
+        ensure!(stray.is_none(), "era: {stray:?} is not of the set that judged {verdict:?}");
         Ok(())
     }
 

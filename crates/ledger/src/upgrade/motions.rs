@@ -27,6 +27,7 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
         payments: Payments { made: old.stake_changes.clone(), unmarked },
         // Its answers showed too little, so a vacating waits for the next.
         roll_call: <_>::default(),
+        are_leavers_due: false,
         vacating: old.vacating.iter().map(motion).collect(),
     };
     for (&author, open) in &old.open {

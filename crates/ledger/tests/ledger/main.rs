@@ -10,6 +10,7 @@ mod golden;
 mod guard;
 mod harness;
 mod hostile;
+mod judges;
 mod lanes;
 mod margins;
 mod new_keys;

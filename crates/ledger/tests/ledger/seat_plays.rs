@@ -34,7 +34,7 @@ struct Operator {
 struct Case {
     logged_under: Rules,
     rules: Rules,
-    /// Those seated at its logging, less those who were vacated without a report.
+    /// Those seated now, and those who were vacated with a report.
     judges: BTreeSet<ValidatorId>,
     counted: BTreeMap<ValidatorId, Reading>,
 }
@@ -213,8 +213,8 @@ impl Play<'_> {
             }
         }
         let (then, now) = (usize::from(logged_under.validators), self.seated.len());
-        self.note("slashed by a larger set", !slashed.is_empty() && then > now);
-        self.note("slashed by a smaller set", !slashed.is_empty() && then < now);
+        self.note("slashed after a shrinking", !slashed.is_empty() && then > now);
+        self.note("slashed after a growth", !slashed.is_empty() && then < now);
         self.note("accepted by another set", *decision == Decision::Accept && then != now);
         let has_left = |id: &ValidatorId| !self.seated.contains_key(id);
         assert!(reports.iter().all(|it| it.reading().is_guarded() || !has_left(&it.validator)));
@@ -232,9 +232,12 @@ impl Play<'_> {
                 continue;
             }
             self.seated.remove(&seat).unwrap();
-            let unreported = self.cases.values_mut().filter(|it| !it.counted.contains_key(&seat));
-            unreported
-                .for_each(|case| case.rules.validators -= u16::from(case.judges.remove(&seat)));
+        }
+        for case in self.cases.values_mut() {
+            let is_plain = |(_, reading): &(_, &Reading)| !reading.is_guarded();
+            assert!(case.counted.iter().filter(is_plain).all(|(id, _)| stayers.contains(id)));
+            case.judges = self.seated.keys().chain(case.counted.keys()).copied().collect();
+            case.rules.validators = case.judges.len() as u16;
         }
         let (count, rules) = (self.seated.len(), ledger.rules());
         let faulty = count - quorum(count);
@@ -245,11 +248,7 @@ impl Play<'_> {
         assert!(stayers.len() >= least && ledger.novices().count() <= faulty, "the history");
         assert!(rules.validate().is_ok() && usize::from(accepting_margin(rules)) > faulty);
         assert!(ledger.skip_lists().all(|list| list.len() <= faulty));
-        // A block's set holds all of some era's, so any quorum of that era can close it.
-        let is_whole = |case: &Case| self.seated.keys().all(|id| case.judges.contains(id));
-        assert!(
-            changes.iter().all(|it| it.vacated().is_none()) || self.cases.values().all(is_whole)
-        );
+        assert!(ledger.open_blocks().all(|open| open.order.seats == *ledger.seats()));
         for (open, dispute) in ledger.disputes() {
             let has_quorum =
                 open.evidence.len() >= quorum(self.cases[&open.reference].judges.len());
@@ -297,5 +296,5 @@ fn the_promises_and_the_limits_hold_at_every_size_on_any_way() {
     }
     println!("{tally:#?}");
     // Each size from 4 to 24, each obstacle, and each kind of verdict.
-    assert!(tally.len() == 30 && tally.values().all(|&count| count >= 5), "a case is missed");
+    assert!(tally.len() == 29 && tally.values().all(|&count| count >= 5), "a case is missed");
 }

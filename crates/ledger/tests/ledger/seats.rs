@@ -229,22 +229,17 @@ fn a_quorum_of_the_last_set_closes_a_block_that_has_outlived_two_vacatings() {
 }
 
 #[test]
-fn no_seat_is_vacated_under_a_block_in_which_newcomers_have_no_say() {
-    let mut net = Net::new(10, 1, 2);
+fn a_quorum_of_the_new_set_closes_a_block_from_before_a_growth() {
+    let mut net = Net::new(4, 1, 1);
     let block = net.submit();
-    net.agree(0, &each(7..10, vacate));
-    net.agree(1, &[add(10)]);
-    assert_eq!((net.obstacle(), net.end_era()), (Some(Obstacle::Growth), 11));
-    net.settle_in();
-    assert_eq!((net.obstacle(), net.end_era()), (Some(Obstacle::Growth), 11));
-    net.read_all(&net.order(block), block, valid(400));
-    assert_eq!(net.end_era(), 8);
+    net.agree(0, &each(4..6, add));
+    assert_eq!(net.end_era(), 6);
+    assert_eq!(net.read_all(&[0, 1, 4, 5], block, valid(400)).accepted.len(), 1);
 }
 
-/// Two of eight lie, and then three of ten. But all three have a say among the open block's eight.
+/// Two of eight lie, and then three of ten. All three are in the eight seats that logged the block.
 #[test]
-#[should_panic(expected = "a good block was rejected")]
-fn known_issue_a_growth_that_gives_a_seat_to_a_liar_spares_the_open_blocks() {
+fn a_growth_that_gives_a_seat_to_a_liar_spares_the_open_blocks() {
     let decision_after = |changes: &[Change], liars: &[ValidatorId]| {
         let mut net = Net::new(8, 1, 2);
         let block = net.submit();
@@ -291,40 +286,44 @@ fn the_votes_of_liars_who_leave_do_not_add_to_those_of_liars_who_stay() {
 }
 
 #[test]
-fn nor_do_those_of_liars_whose_seats_are_given_away_and_no_set_shrinks_around_their_reports() {
+fn a_seat_is_given_away_only_after_its_liars_verdict_and_the_liar_cannot_put_that_off_again() {
     let mut net = Net::new(10, 1, 8);
-    let block = net.submit();
-    net.report_all(&[0, 1, 2], block, valid(400));
-    net.agree(3, &[seat(0, 0), seat(9, 1)]);
-    net.agree(4, &[vacate(8)]);
+    let (block, _, liar) = net.objected();
+    net.agree(3, &[seat(liar, 0)]);
+    net.end_era();
+    assert_eq!(net.ledger.scheduled()[0].height, 128);
+    let next = net.submit();
+    assert_eq!(net.log_one(report(liar, next, timeout())), Refusal::Leaving.into());
     assert_eq!(
-        ([net.end_era(), net.end_era()], net.obstacle()),
-        ([10; 2], Some(Obstacle::Staked(0)))
+        net.report_all(&net.unreported(block), block, valid(400)).verdicts[0].slashed,
+        [liar]
     );
-    // One newcomer is honest and one lies, so three lie in each era.
-    net.read_all(&[9], block, valid(400));
-    net.read_all(&[3, 4, 5], block, overrun());
-    assert_eq!(net.wait(13).accepted, []);
+    [127, 128].into_iter().for_each(|height| _ = net.ledger.govern(height, &[]));
+    assert_eq!((net.ledger.validator(liar).stake, net.benched(liar)), (INITIAL_STAKE, None));
+    assert_eq!(net.log_one(report(liar, next, valid(400))), Admissibility::Admissible);
 }
 
 #[test]
-fn neither_a_leaver_nor_its_seats_next_operator_has_a_say_in_an_open_block() {
+fn a_leaver_loses_its_say_in_an_open_block_and_every_newcomer_gets_one() {
     let mut net = Net::new(10, 1, 2);
     let (block, _, objector) = net.disputed(Class::Bad);
     let [witness, bystander, ..] = net.unreported(block)[..] else { unreachable!() };
     net.report_all(&[witness], block, overrun().guarded());
-    let entries =
-        [report(bystander, block, overrun()), read(10, block, overrun()), unable(10, block)];
-    for (changes, refusal) in [
-        (each([witness, bystander], vacate), Refusal::UnknownValidator),
-        (each([witness, bystander, 10], add), Refusal::NoSay),
+    let entries = [report(bystander, block, overrun()), read(10, block, overrun())];
+    for (changes, admission) in [
+        (each([witness, bystander], vacate), Refusal::UnknownValidator.into()),
+        (each([witness, bystander, 10], add), Admissibility::Admissible),
     ] {
         net.agree(objector, &changes);
         net.end_era();
-        assert_eq!(net.log(&entries).admissions, [Admissibility::Refused(refusal); 3]);
+        assert_eq!(net.log(&entries).admissions, [admission; 2]);
     }
+    assert_eq!(net.log_one(report(witness, block, valid(400))), Admissibility::Conflicting);
     let verdict = net.report_all(&net.unreported(block), block, overrun()).verdicts.remove(0);
-    assert_eq!((verdict.reports.len(), net.ledger.work(witness).reports), (9, 0));
+    assert_eq!(
+        (verdict.reports.len(), verdict.has_grown(), net.ledger.work(witness).reports),
+        (11, true, 0)
+    );
 }
 
 #[test]

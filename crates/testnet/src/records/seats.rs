@@ -34,18 +34,10 @@ impl Records {
         self.eras_before(logged_us).iter().fold(Seated::at_first(&self.plan), Seated::after)
     }
 
-    /// The seats when its block was logged, less those that were vacated without a report.
+    /// The seats at its end, and those that were vacated after they had reported.
     pub fn judges_of(&self, verdict: &Verdict) -> Seated {
-        let mut judges = self.seated_at(verdict.logged_us);
-        let meanwhile = self
-            .eras_before(verdict.closed_us)
-            .iter()
-            .filter(|era| era.time_us >= verdict.logged_us);
-        for &(seat, is_added) in meanwhile.flat_map(|era| &era.seats) {
-            if !is_added && verdict.reports.iter().all(|report| report.validator != seat) {
-                judges.0.remove(&seat);
-            }
-        }
+        let mut judges = self.seated_at(verdict.closed_us);
+        judges.0.extend(verdict.reports.iter().map(|report| report.validator));
         judges
     }
 

@@ -1,0 +1,177 @@
+//! Every small change of the set under an open block, beside every placing of the faulty that leaves
+//! at most `f` of them in each era (G6).
+
+use crate::{
+    changes::{propose, seat},
+    harness::*,
+    seats::{add, vacate},
+};
+use lattice_ledger::{Ledger, OpenBlock, with_fitting_rules};
+use lattice_protocol::*;
+
+const LOGGED: u64 = 56;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Dead,
+    Unable,
+    FalseReading,
+    FalseReport,
+    ShallowReport,
+}
+
+/// The first `replaced` seats go to new operators, and the `vacated` ones come next.
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    before: u16,
+    replaced: u16,
+    vacated: u16,
+    added: u16,
+}
+
+#[derive(Debug)]
+struct Story<'a> {
+    step: Step,
+    /// Before the handover, and after it.
+    faulty: &'a [Vec<ValidatorId>; 2],
+    fault: Fault,
+    is_good: bool,
+    /// How many honest validators answer before the handover is due.
+    prompt: usize,
+}
+
+fn steps() -> impl Iterator<Item = Step> {
+    let counts = |index: u16| (4 + index / 36, index % 3, index / 3 % 3, index / 9 % 4);
+    let all = (0..5 * 36).map(counts).map(|(before, replaced, vacated, added)| Step {
+        before,
+        replaced,
+        vacated,
+        added,
+    });
+    all.filter(|it| it.replaced + it.vacated + it.added > 0)
+}
+
+impl Step {
+    /// With its roll call answered. `None` if the ledger refuses such a step.
+    fn agreed(self) -> Option<Ledger> {
+        let Self { before, replaced, vacated, added } = self;
+        let mut net = Net::new(before, 1, 1);
+        let changes = (0..replaced)
+            .map(|id| seat(id, id))
+            .chain((replaced..replaced + vacated).map(vacate))
+            .chain((before..before + added).map(add));
+        (before - vacated >= MIN_VALIDATORS).then_some(())?;
+        let changes = with_fitting_rules(net.ledger.rules(), changes.collect());
+        propose(&mut net, before - 1, &changes).ok()?;
+        net.agree(before - 1, &changes);
+        net.call_roll(48);
+        Some(net.ledger)
+    }
+
+    /// Each era has its whole `f`, split in every way among those who leave, come and stay. The faulty
+    /// who stay do not mend.
+    fn placings(self) -> Vec<[Vec<ValidatorId>; 2]> {
+        let Self { before, replaced, vacated, added } = self;
+        let splits = |most: u16, others: std::ops::Range<u16>| {
+            let counts = (0..=replaced)
+                .flat_map(|first| (0..=others.len() as u16).map(move |it| (first, it)));
+            Vec::from_iter(counts.filter_map(|(first, second)| {
+                let staying = most.checked_sub(first + second)?;
+                let ids = (0..first)
+                    .chain(others.start..others.start + second)
+                    .chain(before - staying..before);
+                Some((staying, Vec::from_iter(ids)))
+            }))
+        };
+        let new = splits((before + added - vacated) / 3, before..before + added);
+        let mut placings = Vec::new();
+        for (staying, old) in splits(before / 3, replaced..replaced + vacated) {
+            placings.extend(
+                new.iter().filter(|it| it.0 >= staying).map(|it| [old.clone(), it.1.clone()]),
+            );
+        }
+        placings
+    }
+}
+
+impl Story<'_> {
+    fn answer(
+        &self,
+        rules: &Rules,
+        open: &OpenBlock,
+        by: ValidatorId,
+        is_faulty: bool,
+    ) -> Option<Entry> {
+        let block = open.reference;
+        let (truth, lie) =
+            if self.is_good { (valid(400), timeout()) } else { (overrun(), valid(400)) };
+        let as_a_lane = |reading| match open.band {
+            Some(band) => Some(report(by, block, band.restate(rules, reading)?)),
+            None => Some(read(by, block, reading)),
+        };
+        match self.fault {
+            _ if !is_faulty => as_a_lane(truth),
+            Fault::Dead => None,
+            Fault::Unable => Some(unable(by, block)),
+            Fault::ShallowReport if by + 1 < self.step.before => as_a_lane(lie),
+            Fault::FalseReading => as_a_lane(lie),
+            Fault::FalseReport | Fault::ShallowReport => Some(report(by, block, lie)),
+        }
+    }
+
+    /// Returns whether its block was open at the handover, and disputed.
+    fn play(&self, agreed: &Ledger) -> (bool, bool) {
+        let mut net = Net::cold(agreed.rules().clone());
+        net.ledger = agreed.clone();
+        let (block, mut era) = (net.submit(), 0);
+        for height in LOGGED..LOGGED + 110 {
+            let (open, faulty) = (net.open(block), &self.faulty[era]);
+            let honest = net.ledger.seats().ids().filter(|id| !faulty.contains(id));
+            let is_seated = |&id: &u16| {
+                era == 0 || height > 70 || (self.step.replaced..self.step.before).contains(&id)
+            };
+            let honest =
+                honest.filter(is_seated).take(if height <= 64 { self.prompt } else { usize::MAX });
+            let answer =
+                |by| self.answer(net.ledger.rules_of(open), open, by, faulty.contains(&by));
+            let entries = Vec::from_iter(faulty.iter().copied().chain(honest).filter_map(answer));
+            if let Some(verdict) = net.after(SECOND / 2, &entries).verdicts.pop() {
+                assert_eq!(
+                    verdict.decision == Decision::Accept,
+                    self.is_good,
+                    "a wrong verdict: {self:?}"
+                );
+                assert!(verdict.slashed.iter().all(|id| faulty.contains(id)), "{self:?}");
+                let mut liars = verdict.reports.iter().filter(|it| !it.reading().is_guarded());
+                assert!(
+                    liars.all(|it| verdict.slashed.contains(&it.validator)),
+                    "a liar went free: {self:?}"
+                );
+                return (era == 1, verdict.disputed);
+            }
+            net.ledger.govern(height, &[]);
+            era += usize::from(net.ledger.handover().is_some());
+        }
+        panic!("no verdict within the minute: {self:?}");
+    }
+}
+
+#[test]
+fn an_open_block_gets_the_right_verdict_if_a_third_at_most_is_faulty_in_each_era() {
+    use Fault::*;
+    let mut ends = Vec::new();
+    for (step, agreed) in steps().filter_map(|step| Some((step, step.agreed()?))) {
+        for faulty in &step.placings() {
+            for fault in [Dead, Unable, FalseReading, FalseReport, ShallowReport] {
+                for prompt in 0..=usize::from(step.before) - faulty[0].len() {
+                    ends.extend([true, false].map(|is_good| {
+                        Story { step, faulty, fault, is_good, prompt }.play(&agreed)
+                    }));
+                }
+            }
+        }
+    }
+    let count = |end| ends.iter().filter(|&&it| it == end).count();
+    println!("{} stories, {} with a dispute across the handover", ends.len(), count((true, true)));
+    assert!(count((true, true)) > 1000 && count((true, false)) > 1000);
+}
