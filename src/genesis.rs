@@ -1,6 +1,6 @@
 mod continuing;
 
-use crate::{files, key_files::PublicFile, output::Output, probe};
+use crate::{files, key_files::PublicFile, output::Output, output::tell, probe};
 use anyhow::{Context, anyhow, bail};
 use lattice_execution::Executor;
 use lattice_protocol::{
@@ -75,9 +75,8 @@ struct Founding {
     /// machine's figure]
     #[arg(long, value_name = "NS", value_parser = clap::value_parser!(u32).range(PROBES_NS))]
     reference_probe_ns: Option<u32>,
-    /// Let the limits follow the median of what validators claim, which a lying third can move.
-    /// Only for a test network whose machines are not known yet
-    #[arg(long, conflicts_with = "reference_probe_ns")]
+    /// Has no effect. Scripts for earlier releases may give it
+    #[arg(long, hide = true)]
     unpinned: bool,
 }
 
@@ -134,8 +133,13 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     let committee = check_rules(&genesis.rules).map_err(|cause| anyhow!(cause));
     let committee = committee.and_then(|()| Ok(Committee::new(genesis)?));
     let mut committee = committee.context("these do not make a network")?;
+    if args.unpinned {
+        tell!(
+            "--unpinned is ignored: a lying third could set an unpinned reference as far off as the machines' speeds differ."
+        );
+    }
     // Last, since it takes seconds.
-    if args.reference_probe_ns.is_none() && !args.unpinned {
+    if args.reference_probe_ns.is_none() {
         let measured = probe::measure(executor()).context("give --reference-probe-ns")?;
         let reference_probe_ns = Some(measured.probe_ns);
         committee = Committee::new(Genesis { reference_probe_ns, ..committee.genesis().clone() })?;
@@ -199,13 +203,12 @@ impl fmt::Display for Written<'_> {
             f,
             "votes       {backers} to back a block, and at least {checkers} more to check it"
         )?;
-        match self.reference_probe_ns {
-            Some(probe_ns) => write!(
+        self.reference_probe_ns.iter().try_for_each(|probe_ns| {
+            write!(
                 f,
                 "reference   a probe of {probe_ns} ns; to make the same network again, give \
                  --reference-probe-ns {probe_ns}"
-            ),
-            None => write!(f, "reference   not pinned, so a lying third can move every time limit"),
-        }
+            )
+        })
     }
 }

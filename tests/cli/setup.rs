@@ -212,10 +212,10 @@ fn a_genesis_made_in_a_simulations_folder_is_kept() {
 }
 
 #[test]
-fn a_genesis_pins_its_reference_by_default_and_can_be_made_again() {
+fn a_genesis_always_pins_its_reference_and_can_be_made_again() {
     let folder = keys();
-    folder.says(&format!("{GENESIS} --unpinned --out free.json"), 0, "not pinned");
-    assert!(!folder.read("free.json").contains("reference"));
+    folder.says(&format!("{GENESIS} --unpinned --out free.json"), 0, "a probe of");
+    assert!(folder.read("free.json").contains("reference"));
     let probe_ns = &folder.json(&format!("{GENESIS} --out own.json"), 0)["reference_probe_ns"];
     folder.run(&format!("{GENESIS} --reference-probe-ns {probe_ns}"), 0);
     assert!(folder.read("genesis.json").contains(&format!("\"reference_probe_ns\": {probe_ns}")));

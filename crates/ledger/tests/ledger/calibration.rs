@@ -264,3 +264,17 @@ fn liars_who_are_most_of_the_reporters_on_every_block_do_not_move_all_trims_one_
     ratios.sort_by(f64::total_cmp);
     assert_near(ratios[15], 1.0);
 }
+
+/// Eleven of 21 are five times slower than the rest, and seven of those come to claim that they are not.
+#[test]
+fn a_third_does_not_move_a_running_reference_across_a_gap_in_the_speeds() {
+    for (slow, fast) in [(5 * PROBE_NS, PROBE_NS), (PROBE_NS, 5 * PROBE_NS)] {
+        let mut net = Net::cold(rules(21, 3, 7));
+        for round in 0..100 {
+            let probe_ns = |v| if v < 4 || (v < 11 && round == 0) { slow } else { fast };
+            net.log(&Vec::from_iter((0..21).map(|v| net.hello(v, probe_ns(v)))));
+            net.wait(600);
+        }
+        assert_near(reference(&net), f64::from(slow / PROBE_NS));
+    }
+}
