@@ -1,12 +1,15 @@
 mod continuing;
 
-use crate::{files, key_files::PublicFile, output::Output, output::tell, probe};
+use crate::{files, key_files::PublicFile, output::Output, probe};
 use anyhow::{Context, anyhow, bail};
 use lattice_execution::Executor;
 use lattice_protocol::{
     Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Rules, Succession,
 };
-use lattice_testnet::scenario::{RulesTable, check_rules};
+use lattice_testnet::{
+    scenario::{RulesTable, check_rules},
+    tell,
+};
 use serde::Serialize;
 use std::{
     fmt,

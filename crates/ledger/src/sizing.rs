@@ -20,6 +20,10 @@ fn most_backers(rules: &Rules) -> u16 {
     (rules.quorum() - rules.faulty()) as u16
 }
 
+fn keeps_sampling_bound(rules: &Rules) -> bool {
+    rules.check_sampling_bound().is_ok()
+}
+
 /// Whether the changes can be made to this network, and leave rules that suit its size.
 pub(crate) fn check(
     changes: &[Change],
@@ -31,7 +35,13 @@ pub(crate) fn check(
     let others =
         || stated.into_iter().chain([rules]).filter(|it| it.validators != after.validators);
     let broken = LIMITS.iter().find(|(holds, _)| others().any(holds) && !holds(&after));
-    broken.map_or(Ok(()), |(_, why)| Err(ChangeError::Size(after.validators, RulesError(why))))
+    let misfit = |why| ChangeError::Size(after.validators, why);
+    broken.map_or(Ok(()), |(_, why)| Err(misfit(RulesError(why))))?;
+    if others().chain([rules]).any(keeps_sampling_bound) {
+        after.check_sampling_bound().map_err(misfit)?;
+    }
+    // Commands check this too, but a motion can also come by the API.
+    rules.validate().map_or(Ok(()), |()| after.validate().map_err(ChangeError::Rules))
 }
 
 /// The same changes, with `backers` and `checkers` moved as far as the new size requires. `coming` are
@@ -46,6 +56,9 @@ pub fn with_fitting_rules(coming: &Rules, mut changes: Vec<Change>) -> Vec<Chang
     rules.backers =
         rules.backers.min(if had_room { most_backers(&rules) } else { rules.quorum() as u16 });
     rules.checkers = rules.checkers.min(rules.validators - rules.backers);
+    while keeps_sampling_bound(coming) && !keeps_sampling_bound(&rules) {
+        rules.checkers += 1;
+    }
     if rules != unfitted || changes.iter().any(|change| change.new_rules().is_some()) {
         changes.retain(|change| change.new_rules().is_none());
         changes.push(Change::Rules(rules));

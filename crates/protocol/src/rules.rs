@@ -139,6 +139,12 @@ impl Rules {
         Seats::full(self.validators).majority()
     }
 
+    /// B5. The sixteenth pays for the orders that lying leaders can try. Among very few it is two more
+    /// than can lie, so that one quick processor accepts nothing with them.
+    pub fn accepting_margin(&self) -> u16 {
+        ((self.backers + self.checkers) * 17 / 16).max((self.faulty() as u16 + 2).min(7))
+    }
+
     /// Where a checker stops.
     pub fn check_depth_us(&self) -> u64 {
         self.overrun_us.min(self.check_limit_us)
@@ -163,6 +169,21 @@ impl Rules {
     /// Whether the promises can hold under these rules, as a new network's and a motion's must
     /// (`journal/safe-rules.md`).
     pub fn validate(&self) -> Result<(), RulesError> {
+        self.validate_v4()?;
+        self.check_sampling_bound()
+    }
+
+    /// B5's margin is beyond the liars, or as wide as the bound in `docs/protocol.md` assumes.
+    pub fn check_sampling_bound(&self) -> Result<(), RulesError> {
+        let assumed = if self.validators > 1000 { 37 } else { 35 };
+        first_unmet(&[(
+            usize::from(self.accepting_margin()) >= (self.faulty() + 1).min(assumed),
+            "backers + checkers must exceed a third of the validators or reach 33 (35 above 1,000 validators), or liars can fill a block's sample",
+        )])
+    }
+
+    /// What the genesis files of protocols 4 and 5 require. They must stay valid, so this list never grows.
+    pub(crate) fn validate_v4(&self) -> Result<(), RulesError> {
         first_unmet(&[(
             self.slash_factor >= LEAST_SLASH_FACTOR,
             "slash_factor must be at least 2, or the scatter of honest machines gets them slashed",

@@ -485,3 +485,16 @@ fn a_key_that_scatters_blocks_runs_out_of_slots_and_the_next_is_told_of_free_one
     assert!((free..free + 200).all(|slot| log(&mut net, slot) == Admissibility::Admissible));
     assert!(scatter(&mut net) > 0);
 }
+
+#[test]
+fn no_motion_takes_a_network_outside_the_limits_of_a_new_one() {
+    let mut net = Net::new(4, 1, 1);
+    let slash_factor = Factor::from_thousandths(1600);
+    for new in [
+        Rules { slash_factor, ..rules(4, 1, 1) },
+        Rules { overrun_us: 13 * SECOND, ..rules(4, 1, 1) },
+    ] {
+        let refusal = ChangeError::Rules(new.validate().unwrap_err());
+        assert_eq!(propose(&mut net, 0, &[Change::Rules(new)]), Err(refusal.into()));
+    }
+}

@@ -10,7 +10,7 @@ fn lying_backers_lose_their_whole_stake() {
     let verdict = net.report_all(&net.unreported(block), block, timeout()).verdicts.remove(0);
     assert_eq!((verdict.decision, &verdict.slashed), (Decision::Reject, &backers));
     let count = |role| verdict.reports.iter().filter(|report| report.role == role).count();
-    assert_eq!([Role::Backer, Role::Checker, Role::Escalation].map(count), [3, 8, 19]);
+    assert_eq!([Role::Backer, Role::Checker, Role::Escalation].map(count), [3, 5, 22]);
     let backer = net.ledger.validators()[usize::from(backers[0])];
     assert_eq!((backer.stake, net.benched(backers[0])), (0, Some(BenchCause::Backer)));
     let penalty = |&validator| Penalty { validator, side: Side::TooLow, lost: INITIAL_STAKE };
@@ -443,9 +443,9 @@ fn a_band_that_is_fixed_as_the_window_ends_leaves_time_for_the_reports() {
     let (block, ..) = net.objected();
     let honest = &net.silent(block)[..22];
     let scattered = |(nth, &by)| read(by, block, valid(if nth < 2 { 60 } else { 400 }));
-    net.log(&Vec::from_iter(honest[..8].iter().enumerate().map(scattered)));
+    net.log(&Vec::from_iter(honest[..6].iter().enumerate().map(scattered)));
     assert!(net.open(block).dispute().is_some() && net.open(block).band.is_none());
-    let readings = Vec::from_iter(honest[8..15].iter().map(|&by| read(by, block, valid(400))));
+    let readings = Vec::from_iter(honest[6..15].iter().map(|&by| read(by, block, valid(400))));
     net.after(net.ledger.rules().window_us, &readings);
     net.wait(11);
     let reports = Vec::from_iter(honest.iter().map(|&by| guarded(by, block, valid(400))));

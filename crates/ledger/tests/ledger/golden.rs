@@ -160,7 +160,7 @@ fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
     }
     let seats = (0..15).map(|nth| seat(nth * 60, nth));
     let passing =
-        motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS - 1, 4, 20)))]).collect());
+        motion(1, seats.chain([Change::Rules(pinned(rules(VALIDATORS - 1, 4, 29)))]).collect());
     let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
     let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
     let resizing = motion(

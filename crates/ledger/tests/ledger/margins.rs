@@ -378,18 +378,20 @@ fn a_block_that_is_logged_before_the_start_gets_the_first_reference() {
 }
 
 #[test]
-fn no_rules_let_a_third_fill_a_sample() {
-    for validators in [21, 40, 100, 900, 2000] {
-        let mut net = Net::new(validators, 1, 1);
+fn no_accepted_rules_let_a_third_fill_a_sample() {
+    for validators in [20, 21, 40, 100, 900, 2000] {
+        let checkers = (1..).find(|&it| rules(validators, 1, it).validate().is_ok()).unwrap();
+        let mut net = Net::new(validators, 1, checkers);
         let liars = Vec::from_iter(0..validators / 3);
         for _ in 0..300 {
             let block = net.submit();
-            assert_eq!(
-                net.read_all(&liars, block, valid(400)).accepted.len(),
-                0,
+            assert!(
+                net.read_all(&liars, block, valid(400)).accepted.is_empty(),
                 "among {validators}"
             );
             net.read_all(&net.silent(block), block, valid(400));
         }
+        let fewer = Change::Rules(rules(validators, 1, checkers - 1));
+        assert!(crate::changes::propose(&mut net, 0, &[fewer]).is_err());
     }
 }

@@ -150,8 +150,10 @@ fn a_validator_can_neither_vacate_its_seat_alone_nor_put_that_off_by_moving() {
 }
 
 #[test]
-fn a_new_size_keeps_the_limits_on_the_rules() {
+fn a_new_size_keeps_the_limits_on_the_rules_and_the_sampling_bound() {
     for (validators, (backers, checkers), change, fitted) in [
+        (20, (1, 1), add(20), (1, 7)),
+        (1000, (3, 30), add(1000), (3, 32)),
         (33, (3, 30), vacate(1), (3, 29)),
         (7, (3, 2), vacate(1), (2, 2)),
         (5, (3, 2), add(5), (2, 2)),
@@ -171,7 +173,7 @@ fn a_new_size_keeps_the_limits_on_the_rules() {
 #[test]
 fn open_rules_are_dropped_once_another_size_makes_them_unsafe_and_never_undo_that_size() {
     let mut net = Net::new(20, 1, 12);
-    let weak = propose(&mut net, 1, &[Change::Rules(rules(20, 8, 1))]).unwrap();
+    let weak = propose(&mut net, 1, &[Change::Rules(rules(20, 1, 1))]).unwrap();
     let sound = propose(&mut net, 2, &[Change::Rules(rules(20, 1, 10))]).unwrap();
     net.agree(0, &[add(20)]);
     assert_eq!(net.ledger.wants_petition(&approvals(&weak, 3..4)[0]), Err(Denial::UnknownMotion));
