@@ -6,7 +6,8 @@
 
 **Cause.** The bench has room for `f`. The handover trimmed it and dropped the result, and trimming released those without stake too, though last.
 
-**Fix.** The height after any handover trims the bench and raises `bench-full`. No one without stake is released. If too few would be left to back a block, some of them may vouch again, but still open no dispute.
+**Fix.** The height after any handover trims the bench and raises `bench-full`. It releases no one without stake, and a later verdict does so only to make room for a newer liar.
+I first kept all without stake for good. In a simulated storm in which most validators lie in turn, the bench then grew toward two-thirds, and only 71 of 150 bad blocks got their backers punished.
 
 **Test.** `a_smaller_set_raises_the_alarm_and_keeps_those_without_stake_on_the_bench`, which failed before the fix.
 

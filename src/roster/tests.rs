@@ -215,7 +215,7 @@ fn only_a_motion_that_matches_in_every_part_is_approved() {
         (vec![seat(9, &identity, "elsewhere:1")], 0),
         (vec![seat(9, &elected(21).identity, &address)], 0),
         (vec![Change::VacateSeat { validator: 9 }], 0),
-        (vec![right.clone(), Change::Rules(Rules { floor_us: 1000, ..rules })], 0),
+        (vec![right.clone(), Change::Rules(Rules { floor_us: 10_000, ..rules })], 0),
         (vec![right, StakeChange { validator: 1, revision: 0, amount: 5 }.into()], 0),
     ] {
         for (minutes, approvals) in [(Some(10), approvals), (Some(11), 0), (None, 0)] {

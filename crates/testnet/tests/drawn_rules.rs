@@ -86,6 +86,36 @@ fn every_lying_backer_is_punished_under_any_rules() {
     }
 }
 
+/// The draws above stop at an `overrun` of 12 s, and have as many checkers as `lattice genesis` gives.
+fn draw_at_the_limits(rng: &mut ChaCha8Rng) -> Rules {
+    let mut rules = draw(rng, 2000);
+    rules.validators = *[rules.validators, rules.validators, 100, 900].choose(rng).unwrap();
+    rules.checkers = between(rng, 1, 30) as u16;
+    let longest_us = 23_500_000u64.saturating_sub(rules.back_limit_us + rules.depth_us);
+    rules.overrun_us = between(rng, rules.refuting_us(), longest_us);
+    rules.check_limit_us = rules.check_limit_us.max(rules.overrun_us);
+    rules
+}
+
+#[test]
+fn so_it_is_with_the_longest_overrun_and_the_fewest_checkers() {
+    let mut failures = Vec::new();
+    for seed in 0..300 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut draws = std::iter::repeat_with(|| draw_at_the_limits(&mut rng));
+        let rules = draws.find(|it| it.validate().is_ok()).expect("the draws never end");
+        let summary = Summary::of(&simulate(Plan::new(scenario(&rules, seed)), Timing::default()));
+        let whole = &summary.whole;
+        if !summary.promises_held || whole.good_rejected > 0 || whole.bad_punished < 2 {
+            failures.push(format!(
+                "seed {seed}: {} {} {} {} {rules:?}",
+                summary.promises_held, whole.good_rejected, whole.bad_punished, whole.bad_unbacked
+            ));
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 /// At 1.6 this slashes an honest validator on one seed in 2,000, and at 1.8 on one in 10,000.
 #[test]
 fn the_least_slash_factor_spares_four_noisy_validators() {

@@ -72,7 +72,7 @@ fn those_with_stake_leave_the_bench_after_a_time_that_doubles() {
 }
 
 #[test]
-fn a_full_bench_raises_an_alarm_and_releases_only_those_with_stake() {
+fn a_full_bench_raises_an_alarm_and_releases_the_stakeless_last() {
     let mut net = Net::new(9, 1, 3);
     let (oldest, _) = back_falsely(&mut net);
     let objector = (oldest + 1) % 9;
@@ -82,10 +82,7 @@ fn a_full_bench_raises_an_alarm_and_releases_only_those_with_stake() {
     assert_eq!((net.benched(objector), net.benched(oldest)), (None, Some(BenchCause::Backer)));
 
     assert_eq!(back_falsely(&mut net).1, []);
-    assert_eq!(
-        (net.benched(oldest), (0..9).filter_map(|v| net.benched(v)).count()),
-        (Some(BenchCause::Backer), 4)
-    );
+    assert_eq!((net.benched(oldest), (0..9).filter_map(|v| net.benched(v)).count()), (None, 3));
     net.wait(300);
     assert_eq!(back_falsely(&mut net).1, [AlarmKind::BenchFull]);
 }

@@ -1,6 +1,6 @@
 //! Whose signatures count, as seats are added and vacated.
 
-use super::about;
+use super::{about, bands::is_guarded};
 use crate::{
     records::{Records, Seated},
     scenario::Kind,
@@ -46,15 +46,20 @@ pub fn leaps(records: &Records) -> Vec<String> {
     breaches
 }
 
-/// P4: a block is judged by those who held seats when it was logged.
+/// P4: a block is judged by those who hold seats at its verdict. A leaver's guarded report stands.
 pub fn reports_without_a_say(records: &Records) -> Vec<String> {
     let mut breaches = Vec::new();
     for verdict in records.verdicts.iter().filter(|verdict| !verdict.reports.is_empty()) {
-        let seated = records.seated_at(verdict.logged_us);
-        let strangers = verdict.reports.iter().filter(|it| !seated.0.contains(&it.validator));
+        let ends_us = records.measurements.eras.iter().map(|era| era.time_us);
+        let ends_us = ends_us.filter(|us| (verdict.logged_us..verdict.closed_us).contains(us));
+        let earlier = Vec::from_iter(ends_us.flat_map(|us| records.seated_at(us).0));
+        let seated = records.seated_at(verdict.closed_us);
+        let strangers = verdict.reports.iter().filter(|it| {
+            !(seated.0.contains(&it.validator)
+                || (is_guarded(it) && earlier.contains(&it.validator)))
+        });
         breaches.extend(strangers.map(|report| {
-            let what =
-                format!("{} is counted, and had no seat when it was logged", report.validator);
+            let what = format!("{} is counted, and has no say in it", report.validator);
             about(verdict.shard, verdict.slot, what)
         }));
     }

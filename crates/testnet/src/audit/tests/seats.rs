@@ -75,7 +75,7 @@ fn a_certificate_needs_two_thirds_of_its_own_era_and_no_leaver() {
 }
 
 #[test]
-fn a_dispute_needs_a_quorum_of_the_set_in_which_it_was_logged() {
+fn a_dispute_needs_a_quorum_of_the_set_that_judges_it() {
     assert!(broken_by(|records| dispute_among(records, 10).reports.truncate(6)).contains(&P3));
     for (seats, stranger) in [(4, 9), (5, 0)] {
         let broken = broken_by(|records| {
