@@ -1,11 +1,12 @@
 //! The promises, under rules drawn from the whole range that a new network may have.
 
+use lattice_ledger::{Class, Effects, Ledger};
 use lattice_protocol::{Alarm, Factor, Rules};
 use lattice_testnet::{
     plan::Plan,
     records::Records,
     scenario::Scenario,
-    sim::{Timing, simulate},
+    sim::{Timing, simulate, simulate_with},
     summary::Summary,
 };
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -99,21 +100,23 @@ fn draw_at_the_limits(rng: &mut ChaCha8Rng) -> Rules {
 
 #[test]
 fn so_it_is_with_the_longest_overrun_and_the_fewest_checkers() {
-    let mut failures = Vec::new();
     for seed in 0..300 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut draws = std::iter::repeat_with(|| draw_at_the_limits(&mut rng));
         let rules = draws.find(|it| it.validate().is_ok()).expect("the draws never end");
-        let summary = Summary::of(&simulate(Plan::new(scenario(&rules, seed)), Timing::default()));
-        let whole = &summary.whole;
-        if !summary.promises_held || whole.good_rejected > 0 || whole.bad_punished < 2 {
-            failures.push(format!(
-                "seed {seed}: {} {} {} {} {rules:?}",
-                summary.promises_held, whole.good_rejected, whole.bad_punished, whole.bad_unbacked
-            ));
-        }
+        let watch = |_: &Ledger, effects: &Effects| {
+            for (open, verdict) in effects.closed.iter().zip(&effects.verdicts) {
+                let has_liars = open.class == Some(Class::Bad) && !open.backers.is_empty();
+                assert!(
+                    !has_liars || !verdict.slashed.is_empty(),
+                    "seed {seed}: {rules:?} {verdict:?}"
+                );
+            }
+        };
+        let plan = Plan::new(scenario(&rules, seed));
+        let summary = Summary::of(&simulate_with(plan, Timing::default(), |_, _| {}, watch));
+        assert!(summary.promises_held && summary.whole.good_rejected == 0, "{rules:?} {summary}");
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 /// At 1.6 this slashes an honest validator on one seed in 2,000, and at 1.8 on one in 10,000.
