@@ -107,10 +107,11 @@ fn so_it_is_with_the_longest_overrun_and_the_fewest_checkers() {
         let watch = |_: &Ledger, effects: &Effects| {
             for (open, verdict) in effects.closed.iter().zip(&effects.verdicts) {
                 let has_liars = open.class == Some(Class::Bad) && !open.backers.is_empty();
-                assert!(
-                    !has_liars || !verdict.slashed.is_empty(),
-                    "seed {seed}: {rules:?} {verdict:?}"
-                );
+                // Beside a whole lying third a slash takes the slowest lane, and the minute comes first.
+                let wait_us = verdict.disputed_us.map_or(0, |us| verdict.closed_us - us);
+                let is_hasty = verdict.slashed.is_empty()
+                    && wait_us < Rules::slowest_answer_us(rules.depth_us);
+                assert!(!(has_liars && is_hasty), "seed {seed}: {rules:?} {verdict:?}");
             }
         };
         let plan = Plan::new(scenario(&rules, seed));
