@@ -6,12 +6,13 @@
 
 **Cause.** A list said which kinds of change outdate which, and it lacked pairs. Motions that were logged between another's passing and its handover were checked for stakes only.
 
-**Fix.** Each change has *subjects*: the things that it alters, and the tenure to which those belong (`premises.rs`). A motion is dropped when another passes that alters one of its subjects. Until that one is in force, a new motion on the subject is refused, unless it names the coming state.
+**Fix.** Each change has *subjects*: the things that it alters, and the tenure to which those belong (`premises.rs`). A motion is dropped when another passes that alters one of its subjects. While a seat is changing hands, a new motion about it is refused, since it could mean either operator.
+At first I refused a new motion on any subject that was about to change. Two of the API's tests showed that programs queue one producer key behind another, and such a motion is newer, not outdated.
 I had meant to store each subject's state in the motion. That is not needed: states change only when a motion passes, so comparing then gives the same answer, and also catches a key that is changed and changed back.
 
 **Test.** `premises.rs` in the ledger's tests tries ten kinds of change against each other, in each order, on the same and on another target, and in the gap. Both tables failed before the fix. `old_motions.rs` covers the upgrade.
 
-**Cost.** A second change of one producer or seat must wait for the first one's handover.
+**Cost.** A motion about a newcomer must wait for its handover.
 
 **The one exception.** A motion that takes a seat from its key outlives that seat's own rotations and moves. A thief who has the key could otherwise drop each rescue by rotating. An honest operator who has found its key looks the same, so the motion records the rotation, and `approve` shows it. A quorum's change of those keys does drop it.
 

@@ -98,8 +98,8 @@ impl Ledger {
             self.check_shards(motion)?;
             self.check_stakes(motion)?;
             self.governance.check_size(motion, (&self.rules, &self.seats))?;
-            if let Some(subject) = self.governance.premise_in_doubt(motion) {
-                return Err(Denial::AboutToChange(subject));
+            if let Some(seat) = self.governance.seat_in_doubt(motion) {
+                return Err(Denial::SeatIsGiven(seat));
             }
         }
         Ok(is_wanted)

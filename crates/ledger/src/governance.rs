@@ -1,7 +1,7 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
 use crate::{
-    SECOND_US, Subject,
+    SECOND_US,
     payments::Payments,
     premises::{Altered, rescues},
     sizing,
@@ -69,9 +69,9 @@ pub enum Denial {
     #[error("one motion changes the stake of validator {0} twice")]
     StakedTwice(ValidatorId),
     #[error(
-        "a motion that has passed is about to change {0}; once that is in force, see whether this one is still due"
+        "seat {0} is about to go to a new operator; once that is in force, see whether this change is still due"
     )]
-    AboutToChange(Subject),
+    SeatIsGiven(ValidatorId),
     #[error(
         "since it was made, another change of validator {0}'s stake has passed, or the seat has changed hands; see whether it is still due"
     )]
@@ -540,13 +540,9 @@ impl Governance {
         });
     }
 
-    /// G3, for a motion that is logged now. A seat's own passes at once, and has G2's limits instead.
-    pub fn premise_in_doubt(&self, motion: &Motion) -> Option<Subject> {
-        let passed = self.scheduled.iter().map(|passed| &passed.motion);
-        let binding = passed.filter(|it| !(it.is_own() && rescues(motion, it.validator)));
-        Altered::by(binding.flat_map(|it| &it.changes))
-            .leaves_in_doubt(motion)
-            .filter(|_| !motion.is_own())
+    /// G3, for a motion that is logged now.
+    pub fn seat_in_doubt(&self, motion: &Motion) -> Option<ValidatorId> {
+        Altered::by(self.coming_changes()).seat_in_doubt(motion)
     }
 
     /// Whether [`Self::end_height`] would change anything. In most heights it would not.

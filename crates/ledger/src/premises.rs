@@ -3,11 +3,11 @@
 //! that outlived its premises could undo a newer one on a single late approval.
 
 use lattice_protocol::{Change, Motion, Release, ValidatorId};
-use std::{fmt, slice};
+use std::slice;
 
 /// A thing that motions can change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Subject {
+enum Subject {
     /// Who holds the seat, if anyone does.
     Tenure(ValidatorId),
     Keys(ValidatorId),
@@ -49,27 +49,6 @@ impl Subject {
             _ => None,
         }
     }
-
-    /// Whether the change says which state of this it was made for, so that it can follow one that has
-    /// passed: by the rules that it amends (G1), by whether the shard is open (G9), or by its revision (G10).
-    fn is_stated_by(self, change: &Change) -> bool {
-        matches!(self, Self::Rules | Self::Stake(_) | Self::Release(_))
-            || change.opening().is_some()
-    }
-}
-
-impl fmt::Display for Subject {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Tenure(seat) => write!(f, "the operator of seat {seat}"),
-            Self::Keys(seat) => write!(f, "the keys of validator {seat}"),
-            Self::Address(seat) => write!(f, "the address of validator {seat}"),
-            Self::Stake(seat) => write!(f, "the stake of validator {seat}"),
-            Self::Shard(shard) => write!(f, "shard {shard}"),
-            Self::Rules => f.write_str("the rules"),
-            Self::Release(_) => f.write_str("the release"),
-        }
-    }
 }
 
 /// What motions that have passed are about to change.
@@ -85,10 +64,12 @@ impl Altered {
         motion.changes.iter().flat_map(Subject::presumed_by).any(|it| self.0.contains(&it))
     }
 
-    /// For one that comes after: a thing of which it may mean either the present state or the coming one.
-    pub fn leaves_in_doubt(&self, motion: &Motion) -> Option<Subject> {
-        motion.changes.iter().find_map(|change| {
-            Subject::presumed_by(change).find(|it| self.0.contains(it) && !it.is_stated_by(change))
+    /// A motion that comes after is made for the coming state. But it names an operator only by its
+    /// seat, so for a seat that is changing hands it could mean either.
+    pub fn seat_in_doubt(&self, motion: &Motion) -> Option<ValidatorId> {
+        motion.changes.iter().flat_map(Subject::presumed_by).find_map(|subject| match subject {
+            Subject::Tenure(seat) if self.0.contains(&subject) => Some(seat),
+            _ => None,
         })
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
         vacating: old.vacating.iter().map(motion).collect(),
     };
     for (&author, open) in &old.open {
-        if !may_be_outdated(ledger, open) && governance.premise_in_doubt(&open.motion).is_none() {
+        if !may_be_outdated(ledger, open) && governance.seat_in_doubt(&open.motion).is_none() {
             governance.open.insert(author, motion(open));
         }
     }

@@ -105,9 +105,10 @@ fn none_is_logged_for_a_state_that_is_about_to_end() {
             Kind::Rules => Change::Rules(Rules { checkers: 4, ..net.ledger.coming_rules() }),
             _ => change(other, target, 1),
         };
-        // These can only have been meant for the coming state.
-        let follows = other == Kind::Rules || (passed, other) == (Kind::Producer, Kind::Retire);
-        let counts = follows || target == 1 || !outdates(passed, other);
+        let changes_hands = matches!(passed, Kind::Seat | Kind::Vacate | Kind::AddSeat);
+        // G9 and G10 refuse these.
+        let is_unfit = matches!(passed, Kind::Retire | Kind::AddShard | Kind::Stake);
+        let counts = target == 1 || !outdates(passed, other) || !(changes_hands || is_unfit);
         assert_eq!(propose(&mut net, 1, &[late]).is_ok(), counts, "{case:?}");
     }
 }

@@ -55,10 +55,7 @@ fn no_change_of_stake_reaches_the_seats_next_operator_unless_it_seats_that_one()
     let under_way = motion(&net, 2, &refund);
     pass_motion(&mut net, &[seat(3, 0)]);
     assert_eq!(net.ledger.open_motions().count(), 0);
-    assert_eq!(
-        net.ledger.wants_petition(&under_way),
-        Err(Denial::AboutToChange(lattice_ledger::Subject::Tenure(3)))
-    );
+    assert_eq!(net.ledger.wants_petition(&under_way), Err(Denial::SeatIsGiven(3)));
     net.ledger.govern(64, &[]);
     assert_eq!(net.ledger.wants_petition(&under_way), Err(Denial::OtherStake(3)));
 
