@@ -39,8 +39,7 @@ fn on_slow_disks(each: Millis, heal_at: Millis, mut faults: Vec<(Millis, Fault)>
 /// The liar's silence on a block delays its dispute. Its answers on others keep it among the living, so
 /// the dispute waits for it until two heights are left. A handover can take two more.
 #[test]
-#[should_panic(expected = "the wait for a rescue made verdicts late")]
-fn known_issue_a_slandered_block_keeps_its_minute_on_slow_disks_beside_a_silent_liar() {
+fn a_slandered_block_keeps_its_minute_on_slow_disks_beside_a_silent_liar() {
     let scenario = "traffic.work = '2s'
         event = [
             { at = '0s', kind = 'false-invalid', per_minute = 20, group = 'liars', unstaked = true, silent = true },
