@@ -21,7 +21,8 @@ histories differ. It moves the files to `set-aside-N` inside the data folder, wh
 | Hard links, so that the copy appears at once | A node that starts after an interrupted reset would write into both |
 
 **Tests.** `a_key_without_a_seat_gets_no_use_of_a_seated_validator_s_folder` and `a_reset_sets_each_history_aside_as_a_folder_that_still_opens` both
-failed before. `a_move_that_is_interrupted_after_any_file…` repeats the move from each point.
+failed before. `a_move_that_is_interrupted_after_any_file…` repeats the move from each point. The tester's script and its control passed five times
+each, and none of its 40 pairs of a command and a wrong key changed the folder.
 
 **Cost.** The space of a history stays in use until the operator deletes it. A replaced key under a new file name, on a folder that does not know it
 yet, needs `--adopt`.

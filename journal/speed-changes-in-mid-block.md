@@ -34,8 +34,8 @@ While designing it I saw that dividing by scattered probes makes noise of its ow
 discounted only as far as both its clock times and its divided times show noise.
 
 My first version kept counting a run's time since its last probe across other work, and so took a few needless probes. That alone tipped seed 50 of
-`a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds` to 67 s. The count was a mistake, and with it mended all 40 seeds pass. But so small a
-change should tip nothing: that test has no margin.
+`a_minutes_backlog_keeps_its_minute_on_heights_of_two_seconds` to 67 s. The count was a mistake, and with it mended all 40 seeds pass. On 100 further
+seeds neither 0.5.0 nor this code was late, so such a tail is rare. But it is there, and I have not traced it.
 
 ## Tests
 
