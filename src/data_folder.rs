@@ -1,6 +1,6 @@
 //! What every command of a validator makes sure of before it uses a data folder.
 
-use crate::{config::Config, upgrade::ratchet};
+use crate::{config::Config, signing_record::earlier_signer, upgrade::ratchet};
 use anyhow::{Context, bail, ensure};
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
@@ -51,6 +51,7 @@ pub fn check_seat(
     latest: &Committee,
     secrets: &[Secret],
 ) -> anyhow::Result<()> {
+    check_earlier_record((config, record), latest, secrets)?;
     let (Some(owner), data) = (ownership.validator, config.data.display()) else {
         return Ok(());
     };
@@ -65,6 +66,27 @@ pub fn check_seat(
             config.key.display()
         ),
     }
+    Ok(())
+}
+
+/// The record of a history that is given up is emptied before its signer would be checked.
+fn check_earlier_record(
+    (config, record): (&Config, &Path),
+    latest: &Committee,
+    secrets: &[Secret],
+) -> anyhow::Result<()> {
+    // Whoever opens the record reports its errors.
+    let Ok(Some((_, signer))) = earlier_signer(record, latest) else { return Ok(()) };
+    let seats = Vec::from_iter(secrets.iter().filter_map(|it| latest.seat_of(&it.signing_key())));
+    // By default a record is named after its key.
+    let is_vouched_for = seats.is_empty() && (config.adopt || config.signing_record.is_none());
+    ensure!(
+        signer == NO_SEAT || seats.contains(&signer) || is_vouched_for,
+        "{} is validator {signer}'s, and nothing shows {} to be a key of that seat, so nothing was \
+         changed. If its handover is lost, confirm that it is with --adopt",
+        record.display(),
+        config.key.display()
+    );
     Ok(())
 }
 

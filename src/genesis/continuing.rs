@@ -1,11 +1,12 @@
 //! `lattice genesis --continue`: the genesis file with which a network goes on from a data folder.
 
+mod survey;
+
 use super::load;
 use crate::{files, output::Output, remote::parse_url};
 use anyhow::{Context, ensure};
-use lattice_api::{client::Client, wire::Status};
 use lattice_node::{Node, anchor_in};
-use lattice_protocol::{Anchor, Committee, Digest, Genesis};
+use lattice_protocol::{Anchor, Committee, Digest, Genesis, era_of};
 use lattice_store::{FolderView, Known, NO_SEAT};
 use serde::Serialize;
 use std::{
@@ -13,11 +14,9 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
-    time::Duration,
 };
+use survey::{Reach, Survey};
 use url::Url;
-
-const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Giving up history")]
@@ -31,33 +30,17 @@ pub struct Args {
     /// The data folder to go on from. It is only read
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// The HTTP addresses of all nodes that are still up, to check that none holds more
+    /// The HTTP addresses of all nodes that are still up, the folder's own too. They are watched for
+    /// up to 70 s, to check that the network has stopped and that none holds more
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_url)]
     ask: Vec<Url>,
-    /// Go on without asking, or although one of them holds more or does not answer
+    /// Go on without asking, or although one of them goes on, holds more or does not answer
     #[arg(long)]
     accept_loss: bool,
     /// The log has forked, though neither the folder nor those nodes say so. The new file then
     /// refuses earlier proofs, of either side
     #[arg(long)]
     forked: bool,
-}
-
-/// What a node has made final.
-#[derive(Serialize)]
-struct Holding {
-    node: String,
-    /// Left out if it did not answer.
-    #[serde(flatten)]
-    reach: Option<Reach>,
-    #[serde(skip)]
-    status: Option<Status>,
-}
-
-#[derive(Clone, Copy, Serialize)]
-struct Reach {
-    height: u64,
-    verdicts: u64,
 }
 
 #[derive(Serialize)]
@@ -67,10 +50,10 @@ struct Continued<'a> {
     history: Digest,
     quorum: usize,
     kept: Reach,
-    /// Those of them that the folder lacks, unless a node that was asked has all.
+    /// Those of them that the folder lacks, unless a validator that was asked has all.
     missing_verdicts: u64,
     forked: bool,
-    nodes: Vec<Holding>,
+    nodes: Survey,
 }
 
 pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> {
@@ -84,35 +67,47 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     let genesis = load(old)?;
     let (folder, name) = (Arc::new(FolderView::open(data)?), data.display());
     ensure!(folder.is_a_node_s(), "no node has run in {name}");
+    let seat = folder.ownership(&genesis)?.validator;
     ensure!(
-        folder.ownership(&genesis)?.validator != Some(NO_SEAT),
+        seat != Some(NO_SEAT),
         "{name} is a follower's folder, which has no ledger to go on from"
     );
-    let nodes = holdings(&args.ask, &genesis)?;
-    let statuses = Vec::from_iter(nodes.iter().filter_map(|it| it.status.as_ref()));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let nodes = match args.accept_loss {
+        true => runtime.block_on(Survey::take(&args.ask, &genesis)),
+        false => runtime.block_on(Survey::watch(&args.ask, &genesis)),
+    }?;
     let anchor = newest_in(&folder, data, &genesis)?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());
     let kept = Reach { height: last.height, verdicts: last.verdict_count };
-    let is_whole = |it: &&Status| it.height >= final_height && it.holds_all_verdicts();
-    let missing_verdicts = match statuses.iter().any(is_whole) {
+    // The folder's own node knows of its damage only once it has read there.
+    let has_other_folder = |supplier| Some(supplier) != seat || !folder.is_in_use();
+    let missing_verdicts = match nodes.suppliers(final_height).any(has_other_folder) {
         true => 0,
         false => Node::verdicts_lacking(&genesis, folder.clone())?,
     };
-    let ahead = nodes.iter().filter(|it| it.reach.is_none_or(|it| it.height > final_height));
-    let mut doubts = Vec::from_iter(ahead.map(Holding::to_string));
+    let era = Known::read(genesis.clone().into(), folder.clone()).committee.era();
+    let mut doubts =
+        Vec::from_iter(nodes.doubts(final_height, era).chain(nodes.doubt_of_folder(seat)));
+    doubts.extend((era < era_of(anchor.view)).then(|| {
+        format!("its handovers lead only to era {era}, and its node must first get the rest back")
+    }));
     doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
         format!("it knows of a batch in view {view} that it lacks, and that may have been served")
     }));
     doubts.extend((missing_verdicts > 0).then(|| {
-        format!("it lacks {missing_verdicts} verdicts, and no node that was asked has them all")
+        format!(
+            "it lacks {missing_verdicts} verdicts, and no validator that was asked has them all"
+        )
     }));
     ensure!(
         args.accept_loss || doubts.is_empty(),
-        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. Use a better \
-         folder, or confirm with --accept-loss",
+        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. A network \
+         that goes on needs no new file. Otherwise mend this or use a better folder, or confirm with \
+         --accept-loss",
         doubts.join("\n  ")
     );
-    let forked = args.forked || anchor.forked || statuses.iter().any(|it| it.fork.is_some());
+    let forked = args.forked || anchor.forked || nodes.knows_of_a_fork();
     let anchor = Anchor { forked, ..anchor };
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
@@ -143,39 +138,6 @@ fn newest_in(folder: &Arc<FolderView>, data: &Path, genesis: &Committee) -> anyh
     })
 }
 
-fn holdings(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Vec<Holding>> {
-    let ask = async |node: &Url| {
-        let client = Client::new(node.as_str());
-        let status = tokio::time::timeout(NODE_AWAITED_FOR, client.status()).await;
-        let status = status.ok().and_then(Result::ok);
-        if let Some(Status { network, .. }) = status {
-            ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
-        }
-        let reach =
-            status.as_ref().map(|it| Reach { height: it.height, verdicts: it.verdict_count });
-        Ok(Holding { node: client.url().to_owned(), reach, status })
-    };
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(futures::future::try_join_all(nodes.iter().map(ask)))
-}
-
-impl fmt::Display for Reach {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "height {}, with {} verdicts", self.height, self.verdicts)
-    }
-}
-
-impl fmt::Display for Holding {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let is_whole = self.status.as_ref().is_some_and(Status::holds_all_verdicts);
-        match self.reach {
-            Some(reach) if !is_whole => write!(f, "{} has {reach}, but lacks some", self.node),
-            Some(reach) => write!(f, "{} has {reach}", self.node),
-            None => write!(f, "{} does not answer", self.node),
-        }
-    }
-}
-
 impl fmt::Display for Continued<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Wrote {}", self.file.display())?;
@@ -191,8 +153,8 @@ impl fmt::Display for Continued<'_> {
         if self.forked {
             writeln!(f, "forked   so earlier proofs are refused; clients must fetch theirs again")?;
         }
-        self.nodes.iter().try_for_each(|holding| writeln!(f, "asked    {holding}"))?;
-        if self.nodes.is_empty() {
+        self.nodes.0.iter().try_for_each(|holding| writeln!(f, "asked    {holding}"))?;
+        if self.nodes.0.is_empty() {
             writeln!(f, "asked    no node whether it holds more; --ask does that")?;
         }
         write!(

@@ -2,6 +2,7 @@
 
 mod changes;
 mod commands;
+mod continuing;
 mod evidence;
 mod followers;
 mod foreign_files;

@@ -10,7 +10,7 @@ use std::{
 
 pub const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0";
 
-pub struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

@@ -9,19 +9,41 @@ pub use anchoring::anchor_in;
 
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, CertifiedBallot};
-use lattice_protocol::{Committee, Digest, Handover, Header, VoteKind};
-use lattice_store::{Disk, Journaled, Known, Note, StoredSuccession};
+use lattice_protocol::{Committee, Digest, Handover, Header, ValidatorId, VoteKind};
+use lattice_store::{
+    Disk, Journaled, Known, Note, SigningDisk, SigningStore, StoreError, StoredSuccession,
+    forget_kept_handovers,
+};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Fails if the folder has final heights that the genesis file gives up. It writes nothing.
 pub fn check_history(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<(), NodeError> {
     // This reads every handover, so it is done only until the new history has begun.
     if !has_batch_past_anchor(genesis, disk.clone())? && genesis.anchored_view() > 0 {
-        let mut last = None;
-        Known::read_each(genesis.clone().into(), disk, |handover| last = Some(handover));
-        check_last_handover(genesis, last.as_ref())?;
+        check_last_handover(genesis, last_handover(genesis, disk).as_ref())?;
     }
     Ok(())
+}
+
+/// Empties a stopped node's record of an `earlier` history. The handovers beside it may be the last
+/// whole ones, so they stay unless they are a rival's. Readers skip those that were given up.
+pub fn leave_history(
+    signing: Arc<dyn SigningDisk>,
+    (earlier, me): (&Digest, ValidatorId),
+    genesis: &Committee,
+) -> Result<(), NodeError> {
+    let last =
+        signing.handovers().map_err(StoreError::Signing)?.and_then(|it| last_handover(genesis, it));
+    if last.is_some_and(|last| is_ruled_out(genesis, &last)) {
+        forget_kept_handovers(&*signing)?;
+    }
+    Ok(SigningStore::open(signing, earlier, me)?.0.save_for_node(Vec::new())?)
+}
+
+fn last_handover(genesis: &Committee, disk: Arc<dyn Disk>) -> Option<Handover> {
+    let mut last = None;
+    Known::read_each(genesis.clone().into(), disk, |handover| last = Some(handover));
+    last
 }
 
 /// It covers all before it. A node with a rival's keys would link with no one who could show it the conflict.

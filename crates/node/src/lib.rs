@@ -43,7 +43,7 @@ pub use chain::replay;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};
-pub use histories::{anchor_in, check_history, has_batch_past_anchor};
+pub use histories::{anchor_in, check_history, has_batch_past_anchor, leave_history};
 pub use lattice_link::Attendance;
 pub use leavers::Departure;
 pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};

@@ -1,6 +1,6 @@
-//! A data folder to look at: it takes no lock and changes nothing, so a node may be running on it.
+//! A data folder to look at: it keeps no lock and changes nothing, so a node may be running on it.
 
-use super::{FolderLabel, LABEL};
+use super::{FolderLabel, LABEL, LOCK};
 use crate::{
     DataFile, Disk, Journaled, Note, Owner, StoreError,
     handovers::{begins_with_handover, begins_with_handover_of},
@@ -49,6 +49,11 @@ impl FolderView {
             Some(file) => Err(StoreError::Foreign { path: view.path, file }),
             None => Ok(view),
         }
+    }
+
+    /// Whether a process holds the folder now.
+    pub fn is_in_use(&self) -> bool {
+        File::open(self.path.join(LOCK)).is_ok_and(|lock| lock.try_lock_shared().is_err())
     }
 
     /// Whether a node has run here. Damage may spoil any file, and earlier releases left no label.

@@ -114,6 +114,14 @@ impl SigningFile {
         self
     }
 
+    /// Returns where the copy is, once it is durable. With no data folder it lies beside the record.
+    pub fn copy_to_data_folder(&self, extension: &str) -> io::Result<PathBuf> {
+        let copy = self.data_home.as_ref().unwrap_or(&self.path).with_added_extension(extension);
+        fs::write(&copy, self.read()?)?;
+        File::open(&copy)?.sync_all()?;
+        sync_names(&copy.with_file_name(".")).map(|()| copy)
+    }
+
     fn is_of_this_release(&self) -> io::Result<bool> {
         Ok(Saved::parse(&self.read()?).is_ok_and(|it| !it.is_released()))
     }

@@ -1,0 +1,231 @@
+//! What the nodes that are up say, and whether their network has stopped for good.
+
+use anyhow::ensure;
+use futures::future::try_join_all;
+use lattice_api::{client::Client, wire::Status};
+use lattice_node::Wait;
+use lattice_protocol::{Committee, ValidatorId};
+use serde::Serialize;
+use std::{collections::BTreeSet, fmt, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+use url::Url;
+
+const NODE_AWAITED_FOR: Duration = Duration::from_secs(5);
+const LOOKS_APART: Duration = Duration::from_secs(3);
+/// By then nodes that started together have met, and one that waits has synced its journal.
+const WAIT_LASTS_AFTER: Duration = Duration::from_secs(10);
+/// A node that names no reason may be in a stall that ends by itself, within the minute of P5.
+const STALL_LASTS_AFTER: Duration = Duration::from_secs(60);
+
+/// What a node has made final.
+#[derive(Serialize)]
+pub struct Holding {
+    node: String,
+    /// Left out if it did not answer.
+    #[serde(flatten)]
+    reach: Option<Reach>,
+    #[serde(skip)]
+    status: Option<Status>,
+    #[serde(skip)]
+    life: Life,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Reach {
+    pub height: u64,
+    pub verdicts: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Life {
+    Growing,
+    Holding,
+    Unsettled,
+    Stopped,
+}
+
+impl Life {
+    fn of(before: Option<&Status>, now: &Status) -> Self {
+        let lasts_after = if now.wait.is_some() { WAIT_LASTS_AFTER } else { STALL_LASTS_AFTER };
+        // A follower makes no heights, so it is for the validators to show that none will come.
+        let has_lasted =
+            now.is_follower() || Duration::from_micros(now.node.final_age_us) >= lasts_after;
+        let state = |it: &Status| (it.height, it.era, it.wait);
+        match before {
+            _ if matches!(now.wait, Some(Wait::Hold { .. })) => Self::Holding,
+            Some(before) if now.ready && now.height > before.height => Self::Growing,
+            Some(before) if has_lasted && state(before) == state(now) => Self::Stopped,
+            _ => Self::Unsettled,
+        }
+    }
+}
+
+#[derive(Serialize)]
+pub struct Survey(pub Vec<Holding>);
+
+impl Survey {
+    pub async fn take(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Self> {
+        let ask = async |node: &Url| {
+            let client = Client::new(node.as_str());
+            let status = timeout(NODE_AWAITED_FOR, client.status()).await.ok().and_then(Result::ok);
+            if let Some(Status { network, .. }) = status {
+                ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
+            }
+            Ok(Holding::new(client.url().to_owned(), status))
+        };
+        try_join_all(nodes.iter().map(ask)).await.map(Self)
+    }
+
+    /// Asks again and again, until it is clear whether the network goes on by itself.
+    pub async fn watch(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Self> {
+        let end = Instant::now() + STALL_LASTS_AFTER + WAIT_LASTS_AFTER;
+        let mut survey = Self::take(nodes, genesis).await?;
+        while survey.is_open() && Instant::now() < end {
+            sleep(LOOKS_APART).await;
+            let before = std::mem::replace(&mut survey, Self::take(nodes, genesis).await?);
+            for (before, Holding { status, life, .. }) in before.0.iter().zip(&mut survey.0) {
+                status.iter().for_each(|now| *life = Life::of(before.status.as_ref(), now));
+            }
+        }
+        Ok(survey)
+    }
+
+    fn is_open(&self) -> bool {
+        let any = |life| self.0.iter().any(|it| it.life == life);
+        any(Life::Unsettled) && !any(Life::Growing) && !any(Life::Holding)
+    }
+
+    pub fn knows_of_a_fork(&self) -> bool {
+        self.0.iter().flat_map(|it| &it.status).any(|it| it.fork.is_some())
+    }
+
+    fn validators(&self) -> impl Iterator<Item = (&str, &Status)> {
+        let answers = self.0.iter().filter_map(|it| Some((it.node.as_str(), it.status.as_ref()?)));
+        answers.filter(|(_, status)| !status.is_follower())
+    }
+
+    /// Why nodes may have, or come to have, more than a folder with this final height and era.
+    pub fn doubts(&self, height: u64, era: u64) -> impl Iterator<Item = String> {
+        self.0.iter().filter_map(move |holding @ Holding { node, status, life, .. }| {
+            let Some(status) = status else { return Some(holding.to_string()) };
+            let reached = match status.wait {
+                Some(Wait::Handovers { reached, .. }) => reached,
+                _ => status.era,
+            };
+            Some(match life {
+                Life::Growing => format!("{node} still makes heights final: its network is alive"),
+                Life::Holding => format!("{node} is in the hold, and goes on by itself after that"),
+                _ if status.height > height => holding.to_string(),
+                _ if reached > era => format!("{node} has reached era {reached}"),
+                Life::Unsettled => format!("{node} is still learning from its peers"),
+                Life::Stopped => return None,
+            })
+        })
+    }
+
+    /// A status does not show batches past the final height, whose verdicts may have been served.
+    /// A folder knows of them all once its node has read its record and has heard the others.
+    pub fn doubt_of_folder(&self, seat: Option<ValidatorId>) -> Option<String> {
+        let mut own = self.validators().filter(|(_, it)| Some(it.validator) == seat).peekable();
+        if own.peek().is_none() {
+            return Some(
+                "its own node is not among those that answered: start it, and name it".into(),
+            );
+        }
+        let takes_part =
+            |it: &&Status| !matches!(it.wait, Some(Wait::Key { .. } | Wait::Handovers { .. }));
+        let up = self.validators().map(|(_, status)| status).filter(takes_part);
+        let up = BTreeSet::from_iter(up.map(|it| it.validator)).len() as u64;
+        own.find_map(|(node, status)| {
+            let heard = match status.wait? {
+                Wait::Quorum { answered, .. } => answered,
+                Wait::Intact { silent, .. } => u64::from(status.rules.validators).saturating_sub(silent),
+                _ => return None,
+            };
+            (heard < up).then(|| {
+                format!(
+                    "{node} hears only {heard} of the {up} validators that are up, itself included: \
+                     check that it can reach them at the addresses that it knows"
+                )
+            })
+        })
+    }
+
+    /// Validators that say they have all verdicts up to `height`. None can fetch from a follower.
+    pub fn suppliers(&self, height: u64) -> impl Iterator<Item = ValidatorId> {
+        let is_whole = move |it: &&Status| it.height >= height && it.holds_all_verdicts();
+        self.validators().map(|(_, status)| status).filter(is_whole).map(|it| it.validator)
+    }
+}
+
+impl Holding {
+    fn new(node: String, status: Option<Status>) -> Self {
+        let reach =
+            status.as_ref().map(|it| Reach { height: it.height, verdicts: it.verdict_count });
+        let life = status.as_ref().map_or(Life::Stopped, |it| Life::of(None, it));
+        Self { node, reach, status, life }
+    }
+}
+
+impl fmt::Display for Reach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "height {}, with {} verdicts", self.height, self.verdicts)
+    }
+}
+
+impl fmt::Display for Holding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let is_whole = self.status.as_ref().is_some_and(Status::holds_all_verdicts);
+        match self.reach {
+            Some(reach) if !is_whole => write!(f, "{} has {reach}, but lacks some", self.node),
+            Some(reach) => write!(f, "{} has {reach}", self.node),
+            None => write!(f, "{} does not answer", self.node),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALONE: Option<Wait> = Some(Wait::Quorum { answered: 1, needed: 3 });
+
+    fn status(height: u64, wait: Option<Wait>, still_s: u64) -> Status {
+        let mut status = Status { height, wait, ready: wait.is_none(), ..<_>::default() };
+        status.node.final_age_us = still_s * 1_000_000;
+        status
+    }
+
+    fn survey(statuses: [Status; 2]) -> Survey {
+        let seated = (0..).zip(statuses).map(|(validator, it)| Status { validator, ..it });
+        let holdings = seated.map(|it| Holding::new("node".into(), Some(it)));
+        Survey(holdings.map(|it| Holding { life: Life::Stopped, ..it }).collect())
+    }
+
+    #[test]
+    fn neither_a_start_nor_a_short_stall_passes_for_the_end() {
+        let met = Some(Wait::Quorum { answered: 2, needed: 3 });
+        for (before, now, life) in [
+            (status(5, ALONE, 1), status(5, ALONE, 4), Life::Unsettled),
+            (status(5, ALONE, 20), status(5, met, 23), Life::Unsettled),
+            (status(5, ALONE, 20), status(6, ALONE, 23), Life::Unsettled),
+            (status(5, ALONE, 20), status(5, ALONE, 23), Life::Stopped),
+            (status(5, None, 0), status(6, None, 0), Life::Growing),
+            (status(5, None, 20), status(5, None, 23), Life::Unsettled),
+            (status(5, None, 60), status(5, None, 63), Life::Stopped),
+        ] {
+            assert_eq!(Life::of(Some(&before), &now), life, "{now:?}");
+        }
+    }
+
+    #[test]
+    fn equal_heights_prove_nothing_of_nodes_that_have_not_met_or_are_in_a_later_era() {
+        let apart = survey([status(5, ALONE, 20), status(5, ALONE, 20)]);
+        assert!(apart.doubt_of_folder(Some(0)).unwrap().contains("only 1 of the 2"));
+
+        let later = Some(Wait::Handovers { known: 0, reached: 1 });
+        let stranded = survey([status(5, ALONE, 20), status(0, later, 20)]);
+        assert_eq!(stranded.doubt_of_folder(Some(0)), None);
+        assert_eq!([0, 1].map(|era| stranded.doubts(5, era).count()), [1, 0]);
+    }
+}

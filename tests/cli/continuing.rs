@@ -1,0 +1,100 @@
+//! What `genesis --continue` refuses, and what taking its file leaves of the earlier history.
+
+use crate::{LATTICE, reset::Running, restores::Homes};
+use lattice_api::client::Client;
+use lattice_node::Wait;
+use std::process::{Command, Stdio};
+
+fn continuing(homes: &Homes, asked: impl IntoIterator<Item = usize>) -> String {
+    let asked = Vec::from_iter(asked.into_iter().map(|it| homes.address(it).to_string())).join(" ");
+    format!("genesis --continue genesis.json --data 0/data --out next.json --ask {asked}")
+}
+
+async fn start(homes: &mut Homes, nodes: impl IntoIterator<Item = usize> + Clone) {
+    nodes.clone().into_iter().for_each(|node| homes.start(node));
+    for node in nodes {
+        homes.until(node, async |api| Some(api.status().await.is_ok())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_network_that_runs_starts_or_holds_is_not_given_up() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.folder.says(&continuing(&homes, 0..4), 2, "its network is alive");
+    (0..4).for_each(|node| homes.kill(node));
+    start(&mut homes, 0..3).await;
+    homes.folder.says(&continuing(&homes, 0..3), 2, "is in the hold");
+    assert!(!homes.folder.path("next.json").exists());
+}
+
+#[tokio::test]
+async fn the_last_whole_handovers_are_kept_if_they_lie_beside_the_record() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.folder.run(&format!("rotate --key 3/v.key --node {}", homes.address(0)), 0);
+    homes.decide(2).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r [123]/data [123]/*.signed*");
+    homes.shell("printf rot | dd of=0/data/handovers bs=1 seek=100 conv=notrunc status=none");
+    start(&mut homes, 1..3).await;
+    let refusal = homes.folder.run(&continuing(&homes, 1..3), 2);
+    assert!(refusal.contains("its own node") && refusal.contains("only to era 0"), "{refusal}");
+
+    homes.folder.run(&format!("{} --accept-loss", continuing(&homes, 1..3)), 0);
+    homes.shell("mv next.json genesis.json");
+    (1..3).for_each(|node| homes.kill(node));
+    (0..3).for_each(|node| homes.init(node));
+    homes.shell("test -s 0/*.signed.handovers");
+    start(&mut homes, 0..3).await;
+    homes.serve(2).await;
+    homes.decide(3).await;
+}
+
+#[tokio::test]
+async fn a_follower_s_verdicts_do_not_make_up_for_those_that_validators_lack() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let follow =
+        format!("follow --data f --api {} --upstream {}", homes.address(9), homes.address(0));
+    let mut command = Command::new(LATTICE);
+    command.args(follow.split(' ')).current_dir(&homes.folder.0).stderr(Stdio::null());
+    let _follower = Running(command.spawn().unwrap());
+    let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 16;
+    homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+    (1..4).for_each(|node| homes.kill(node));
+    homes.until(0, async |api| Some(api.status().await.ok()?.node.final_age_us > 10_000_000)).await;
+    // The node has yet to notice, so its own word must not count either.
+    homes.shell(": > 0/data/verdicts");
+    let forced = format!("{} --accept-loss", continuing(&homes, [0, 9]));
+    homes.folder.says(&forced, 0, "lacks    1 of them");
+}
+
+#[tokio::test]
+async fn taking_the_new_file_wipes_no_other_seat_s_record_and_leaves_a_way_back() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run("genesis --continue genesis.json --data 0/data --accept-loss --out next", 0);
+    homes.shell("ln -s 1/*.signed other; cp other before");
+    for (command, code) in [("init", 2), ("node", 3)] {
+        let mistaken = "--key 0/v.key --data empty --genesis next --signing-record other";
+        homes.folder.says(&format!("{command} {mistaken}"), code, "is validator 1's");
+        homes.shell("cmp other before");
+    }
+
+    for _ in 0..2 {
+        homes.start_with(0, &["--genesis", "next"]);
+        homes.until(0, async |api| Some(api.status().await.is_ok())).await;
+        homes.kill(0);
+    }
+    homes.shell("mv 0/data/record.left-* 0/back");
+    let trust = format!("trust {} --signing-record 0/back", homes.flags(0));
+    homes.folder.says(&trust, 0, "counts as intact");
+    homes.start_with(0, &["--signing-record", "0/back"]);
+    start(&mut homes, 1..3).await;
+    let holds =
+        async |api: &Client| Some(matches!(api.status().await.ok()?.wait?, Wait::Hold { .. }));
+    homes.until(0, holds).await;
+    homes.decide(2).await;
+}
