@@ -6,6 +6,7 @@ mod downloads;
 mod flow;
 mod history;
 mod item;
+mod repair;
 mod transfer;
 mod uploads;
 
@@ -24,7 +25,8 @@ use downloads::Downloads;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, CertifiedBallot};
 use lattice_protocol::{Checkpoint, Digest, Header, Seats, Signers, ValidatorId, merkle::Frontier};
-use lattice_store::{Lack, Page};
+use lattice_store::{Archive, Lack, Page};
+use repair::Repair;
 use tokio::time::Instant;
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
@@ -72,8 +74,7 @@ pub struct CatchUp {
     /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
     continuation: Option<Item>,
     history: History,
-    /// Verdicts that the archive has lost, and the root that they must lead to.
-    repair: Option<(Item, Digest)>,
+    repair: Option<Repair>,
     /// The batch of a finalization that may be a rival's.
     suspect: Option<Item>,
 }
@@ -210,15 +211,11 @@ impl CatchUp {
         }
     }
 
-    pub fn plan_repair(&mut self, lack: Option<Lack>, now: Instant) {
-        let Some(Lack { sequences, tree_size: size, root }) = lack else {
-            return self.repair = None;
-        };
-        let item = Item::Verdicts { from: sequences.start, to: sequences.end, size };
-        // Peers that are a moment behind lack a newer tree, so the first request stands.
-        let is_same = |(old, _): &(Item, _)| matches!(old, Item::Verdicts { from, .. } if *from == sequences.start);
-        let (item, _) = *self.repair.insert(self.repair.filter(is_same).unwrap_or((item, root)));
-        self.downloads.want(item, self.downloads.fastest_source(), now);
+    pub fn plan_repair(&mut self, lack: Option<Lack>, archive: &Archive, now: Instant) {
+        self.repair = lack.map(|lack| Repair::of(lack, self.repair.take()));
+        if let Some(repair) = &mut self.repair {
+            repair.plan(archive, &mut self.downloads, now);
+        }
     }
 
     /// Fetches one batch, if peers have it.
@@ -239,20 +236,22 @@ impl CatchUp {
     pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
-        let repair = self.repair.map(|(item, _)| item);
-        let singles = [self.batches, self.continuation, snapshot, repair, self.suspect];
-        self.downloads.retain(|item| singles.contains(&Some(*item)) || self.history.wants(item));
+        let singles = [self.batches, self.continuation, snapshot, self.suspect];
+        let is_repair = |item: &Item| self.repair.iter().any(|repair| repair.wants(item));
+        self.downloads.retain(|item| {
+            singles.contains(&Some(*item)) || self.history.wants(item) || is_repair(item)
+        });
         self.downloads.requests(signers, now)
     }
 
     pub fn receive(&mut self, from: Peer, answer: Fetched, now: Instant) -> Option<Arrival> {
         let (item, bytes) = self.downloads.receive(from, answer, now)?;
-        let arrival = match (item, self.repair) {
+        let arrival = match (item, &self.repair) {
             (Item::Batches { newest, .. }, _) => {
                 item::check_batches(&bytes, newest).map(Arrival::Batches)
             }
-            (Item::Verdicts { from, to, size }, Some((lacked, root))) if lacked == item => {
-                item::check_page(&bytes, from, to, size, root).map(Arrival::Repair)
+            (_, Some(repair)) if repair.wants(&item) => {
+                repair.check(&item, &bytes).map(Arrival::Repair)
             }
             (Item::Verdicts { from, to, size }, _) if self.continuation == Some(item) => {
                 let anchor = self.anchor.as_mut()?;
@@ -274,7 +273,7 @@ impl CatchUp {
             self.batches.take_if(|wanted| *wanted == item);
             self.continuation.take_if(|wanted| *wanted == item);
             self.suspect.take_if(|wanted| *wanted == item);
-            self.repair.take_if(|(wanted, _)| *wanted == item);
+            self.repair.take_if(|repair| repair.wants(&item));
         }
         arrival
     }

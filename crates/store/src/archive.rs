@@ -3,6 +3,7 @@
 
 mod damage;
 mod flushed;
+mod footing;
 mod holes;
 mod index;
 mod packing;
@@ -13,6 +14,7 @@ mod tree;
 mod verdicts;
 
 pub use flushed::Latest;
+pub use footing::Footing;
 pub use holes::Page;
 pub use proved_page::ProvedPage;
 pub use repair::Lack;

@@ -64,6 +64,8 @@ struct Download {
     next_try: Instant,
     refusals: u32,
     race: Doubling,
+    /// How often it has begun to go through all peers.
+    rounds: u64,
 }
 
 impl Download {
@@ -147,6 +149,7 @@ impl Downloads {
             tries: 0,
             next_try: now,
             refusals: 0,
+            rounds: 0,
             race: Doubling::new(self.patience, now),
         };
         let at = self.downloads.partition_point(|other| other.item < item);
@@ -225,6 +228,11 @@ impl Downloads {
                 || now - download.began > FIRST_RACE_AFTER + 4 * self.patience
         };
         self.find(item).is_some_and(is_refused) && !self.is_flowing(item, now)
+    }
+
+    /// The same, once every peer has had its turn.
+    pub fn was_asked_of_all(&self, item: &Item, now: Instant) -> bool {
+        self.seems_gone(item, now) && self.find(item).is_some_and(|download| download.rounds > 1)
     }
 
     /// On a thin link a page is a second's worth, so that trying another peer crowds it only briefly.
@@ -320,6 +328,7 @@ impl Downloads {
         }
         if download.untried.is_empty() {
             download.untried = self.candidates(download, signers);
+            download.rounds += 1;
         }
         let guess = match download.item {
             Item::Verdicts { .. } => self.page_bytes(now) / PIECE_BYTES,

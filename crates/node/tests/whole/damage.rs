@@ -1,7 +1,9 @@
 //! A node whose files rot, while it runs or while it is down.
 
 use crate::cluster::{Cluster, pass};
+use lattice_node::anchor_in;
 use lattice_store::{DataFile, Disk};
+use std::{sync::Arc, time::Duration};
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_needed_for_a_quorum_votes_on_and_mends_every_file() {
@@ -55,5 +57,68 @@ async fn a_history_survives_though_every_copy_of_it_is_damaged() {
     for node in 0..4 {
         assert!(cluster.node(node).is_ready() && cluster.served(node).starts_with(&served));
         assert_eq!(cluster.node(node).stats().damage_found > 0, node < 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_alone_keeps_what_its_node_has_just_served_through_a_power_cut() {
+    let mut cluster = Cluster::started(4);
+    pass(5).await;
+    let mut served = 0;
+    for step in 0..20_000 {
+        if step % 1700 == 0 || step % 2300 == 0 {
+            cluster.submit_round();
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let count = cluster.node(0).settled().finality.as_ref().unwrap().header.verdict_count;
+        for seed in (0..8).filter(|_| count > served) {
+            let folder = Arc::new(cluster.machines[0].disk.crash(seed));
+            let anchor = anchor_in(&cluster.committee, folder, [0; 32]).unwrap().unwrap();
+            assert!(anchor.last_header().verdict_count >= count, "at {step} ms, seed {seed}");
+        }
+        served = count;
+    }
+    assert!(served >= 40, "{served}");
+}
+
+/// Node 0 starts on a backup, after all have lost so many tenths of what the backup has of these files.
+/// Returns how many verdicts the backup has, too.
+async fn restored_from_a_backup(files: &[DataFile], tenths: u64, rounds: u32) -> (Cluster, u64) {
+    let mut cluster = Cluster::started(4);
+    cluster.produce(rounds).await;
+    pass(50).await;
+    let (backup, count) = (cluster.machines[0].disk.copy(), cluster.node(0).archive().len());
+    cluster.produce(5).await;
+    pass(50).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    for (machine, &file) in
+        cluster.machines.iter().flat_map(|it| [it].into_iter().cycle().zip(files))
+    {
+        let lost = (backup.len(file).unwrap() * tenths / 10).min(machine.disk.len(file).unwrap());
+        machine.disk.write_at(file, 0, &vec![0; lost as usize]).unwrap();
+    }
+    cluster.machines[0].disk = backup.into();
+    (0..4).for_each(|node| cluster.start(node, None));
+    pass(90).await;
+    (cluster, count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_gives_back_verdicts_whose_hashes_all_others_have_lost_too() {
+    for (tenths, rounds) in [(9, 5), (10, 7)] {
+        let files = [DataFile::Verdicts, DataFile::Tree];
+        let (cluster, count) = restored_from_a_backup(&files, tenths, rounds).await;
+        for node in 0..4 {
+            assert!(cluster.node(node).is_ready(), "node {node}, after {rounds} rounds");
+            assert!(cluster.served(node).len() as u64 > count);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_gives_back_what_it_has_though_later_verdicts_are_lost_everywhere() {
+    let (cluster, count) = restored_from_a_backup(&[DataFile::Verdicts], 100, 7).await;
+    for node in 1..4 {
+        assert!((0..count).all(|sequence| cluster.node(node).archive().get(sequence).is_ok()));
     }
 }
