@@ -20,8 +20,8 @@ pub trait Source: Send + Sync {
     /// Fails while it may lack final verdicts, unless it still serves old ones and `has` the answer.
     fn serving(&self, has: &dyn Fn(&Proved) -> bool) -> Result<Proved, ErrorBody>;
 
-    /// What must succeed before it may say that a block has no verdict, if anything must.
-    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>>;
+    /// Succeeds once it has all that was final anywhere when this was called.
+    fn confirmation(self: Arc<Self>) -> BoxFuture<'static, Result<(), ErrorBody>>;
 
     /// Yields once [`Self::latest`] is up to date, and again after each change.
     fn heights(&self) -> BoxStream<'static, ()>;

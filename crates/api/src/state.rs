@@ -109,8 +109,8 @@ impl Source for Shared {
         self.history_that(|history| has(history)).map(Proved::from)
     }
 
-    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>> {
-        None
+    fn confirmation(self: Arc<Self>) -> BoxFuture<'static, Result<(), ErrorBody>> {
+        async move { crate::CurrentQuery { current: true }.wait(&self).await }.boxed()
     }
 
     fn heights(&self) -> BoxStream<'static, ()> {

@@ -1,7 +1,10 @@
 //! What a follower's tasks and routes share, and when it may answer.
 
 use crate::{
-    horizon, polling,
+    forwarding::Among,
+    horizon::{self, Rounds},
+    places::Places,
+    polling,
     snapshot::Openings,
     timers::{CONFIRMATION, STALLED_AFTER},
     upkeep,
@@ -15,9 +18,8 @@ use futures::{
     stream::{self, BoxStream, FuturesUnordered},
 };
 use lattice_api::{
-    Leases, Proved, Source, SpaceWatch,
+    Proved, Source, SpaceWatch,
     following::UpstreamState,
-    limits::Allowance,
     wire::{ErrorBody, ErrorCode},
 };
 use lattice_node::Fork;
@@ -33,9 +35,6 @@ use std::{
 };
 use tokio::{sync::watch, time::timeout};
 
-/// Requests that are under way for clients. A validator gives one address 384 connections.
-const FORWARDED: Allowance = Allowance { capacity: 320, reserved_share: 4 };
-
 pub struct Follower {
     /// Names this process in the requests that it forwards.
     pub(crate) id: u64,
@@ -43,7 +42,8 @@ pub struct Follower {
     pub(crate) archive: Archive,
     pub(crate) space: SpaceWatch,
     pub(crate) started: Instant,
-    pub(crate) forwarded: Leases,
+    pub(crate) places: Places,
+    pub(crate) rounds: Rounds,
     /// It has had all that was final at some moment since it started, or last stalled.
     pub(crate) has_caught_up: AtomicBool,
     pub(crate) dropped_log_lines: fn() -> u64,
@@ -77,7 +77,8 @@ impl Follower {
             archive: vault.archive.clone(),
             space: SpaceWatch::default(),
             started: Instant::now(),
-            forwarded: Leases::new(FORWARDED),
+            places: Places::default(),
+            rounds: Rounds::default(),
             has_caught_up: AtomicBool::new(false),
             dropped_log_lines,
             hearsay: Hearsay::default(),
@@ -210,17 +211,18 @@ impl Source for Follower {
         }
     }
 
-    /// Only a certificate that comes after the request shows that the follower is not cut off.
-    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>> {
-        let next = timeout(CONFIRMATION, self.reach(self.held().newest_header().height + 1));
-        let confirmed = async {
-            let has_upstream = self.upstreams.iter().any(|it| it.distance().is_some());
-            (has_upstream && next.await.is_ok()).then_some(()).ok_or_else(|| {
-                ErrorCode::CatchingUp
-                    .because("this follower has no such verdict, but hears of no new height")
-            })
+    /// Only a certificate that comes after the request shows that the follower is not cut off, and
+    /// only a validator's word that the certificate is not an old one.
+    fn confirmation(self: Arc<Self>) -> BoxFuture<'static, Result<(), ErrorBody>> {
+        let next = self.held().newest_header().height + 1;
+        let confirmed = async move {
+            horizon::reach(&self, Among::Any).await?;
+            self.reach(next).await;
+            Ok(())
         };
-        Some(confirmed.boxed())
+        timeout(CONFIRMATION, confirmed)
+            .map(|it| it.unwrap_or_else(|_| Err(horizon::unsure())))
+            .boxed()
     }
 
     fn heights(&self) -> BoxStream<'static, ()> {

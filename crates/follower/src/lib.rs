@@ -4,12 +4,14 @@
 //! `judge` decides what an upstream's answer proves, `vault` makes that durable, and `polling` runs
 //! the two for each upstream. Start reading at [`Follower`].
 
+mod agreement;
 mod certified;
 mod follower;
 mod forwarding;
 mod horizon;
 mod judge;
 mod metrics;
+mod places;
 mod polling;
 mod routes;
 mod snapshot;

@@ -1,10 +1,11 @@
 //! The routes in which a follower differs from a validator. Those for proved history are shared.
 
 use crate::{
+    agreement::{Word, agreed, unanimous, unanswered},
     follower::Follower,
-    forwarding::{Via, Word, ask, submit, unanswered},
+    forwarding::{Among, Route, Via},
     horizon, metrics,
-    upstream::Failure,
+    places::Errand,
 };
 use axum::{
     Extension, Json, Router,
@@ -13,7 +14,8 @@ use axum::{
     routing::{MethodRouter, get, post},
 };
 use lattice_api::{
-    CurrentQuery, Desk, NoKeys, Path, Query, Source, Submission, closed_progress, closed_receipt,
+    CurrentQuery, Desk, NoKeys, Path, Peer, Query, Source, Submission, closed_progress,
+    closed_receipt,
     following::{Testimony, TestimonyReceipt},
     limits::{self, Allowance, Capacity},
     metrics::Scrape,
@@ -24,7 +26,7 @@ use lattice_api::{
     },
 };
 use lattice_protocol::{
-    Approval, Arrival, Block, BlockRef, Digest, Entry, Motion, Proposal, Report, Signed,
+    Approval, Arrival, Block, BlockRef, Digest, Entry, Motion, Petition, Proposal, Report, Signed,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -34,6 +36,7 @@ const MOST_CONNECTIONS: u64 = 16_384;
 const OWN_DESCRIPTORS: u64 = 768;
 
 type Shared = State<Arc<Follower>>;
+type Sender = (Uri, Via, Extension<Peer>);
 
 /// The limits of a follower whose process may open this many files.
 pub fn capacity(descriptors: u64) -> Capacity {
@@ -53,10 +56,10 @@ pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
     let own = Router::new()
         .route("/v1/blocks", entry(Entry::Block, Block::reference).get(unproved))
         .route("/v1/reports", entry(Entry::Report, |it: &Report| it.block).get(unproved))
-        .route("/v1/motions", petition(Motion::id).get(unproved))
-        .route("/v1/proposals", petition(|it: &Proposal| it.motion.id()))
-        .route("/v1/approvals", petition(|it: &Approval| it.motion))
-        .route("/v1/arrivals", petition(|it: &Arrival| it.motion))
+        .route("/v1/motions", petition(Petition::Motion, Motion::id).get(unproved))
+        .route("/v1/proposals", petition(Petition::from, |it: &Proposal| it.motion.id()))
+        .route("/v1/approvals", petition(Petition::Approval, |it: &Approval| it.motion))
+        .route("/v1/arrivals", petition(Petition::Arrival, |it: &Arrival| it.motion))
         .route("/v1/blocks/{shard}/{slot}", get(get_progress))
         .route("/v1/validators", get(unproved))
         .route("/v1/validators/{validator}", get(unproved))
@@ -85,6 +88,17 @@ async fn take_proof(
     follower.hearsay.hear(&follower.held(), testimony).map(Json)
 }
 
+async fn submit(
+    follower: &Follower,
+    (uri, via, Extension(client)): Sender,
+    errand: Errand,
+    body: &(impl Serialize + Sync),
+) -> Result<Word, ErrorBody> {
+    let route = Route::choose(follower, &via, Among::Any)?;
+    let place = follower.places.take(client, errand)?;
+    agreed(&route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body)).await)
+}
+
 fn entry<T>(
     wrap: fn(Signed<T>) -> Entry,
     block_of: fn(&T) -> BlockRef,
@@ -94,8 +108,7 @@ where
 {
     post(
         async move |State(follower): Shared,
-                    uri: Uri,
-                    via: Via,
+                    sender: Sender,
                     _: Query<NoKeys>,
                     Submission(signed): Submission<Signed<T>>| {
             let proved = follower.latest();
@@ -104,23 +117,35 @@ where
             {
                 return Ok(receipt);
             }
-            let Word { status, conflicting } = submit(&follower, &via, uri.path(), &signed).await?;
+            let is_signed = proved.succession().current().verify_entry(&wrap(signed)).is_ok();
+            let errand = if is_signed { Errand::Entry } else { Errand::Unsigned };
+            let Word { status, conflicting } = submit(&follower, sender, errand, &signed).await?;
             Ok::<_, ErrorBody>(Receipt { status, block: block_of(&signed.message), conflicting })
         },
     )
 }
 
-fn petition<T>(motion_of: fn(&T) -> Digest) -> MethodRouter<Arc<Follower>>
+fn petition<T>(
+    wrap: fn(Signed<T>) -> Petition,
+    motion_of: fn(&T) -> Digest,
+) -> MethodRouter<Arc<Follower>>
 where
-    Signed<T>: Serialize + DeserializeOwned + Send + Sync + 'static,
+    Signed<T>: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
 {
     post(
         async move |State(follower): Shared,
-                    uri: Uri,
-                    via: Via,
+                    sender: Sender,
                     _: Query<NoKeys>,
                     Submission(signed): Submission<Signed<T>>| {
-            let status = submit(&follower, &via, uri.path(), &signed).await?.status;
+            let committee = follower.held().succession.current().clone();
+            // An arrival brings its own key, so anyone can sign one.
+            let errand = match wrap(signed.clone()) {
+                Petition::Arrival(_) => Errand::Unsigned,
+                other => committee
+                    .verify_petitioner(&other)
+                    .map_or(Errand::Unsigned, |()| Errand::Petition),
+            };
+            let status = submit(&follower, sender, errand, &signed).await?.status;
             let code =
                 if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
             Ok::<_, ErrorBody>((
@@ -134,7 +159,7 @@ where
 /// Whether an open block is in the log is a submitter's question, and is forwarded as a receipt is.
 async fn get_progress(
     State(follower): Shared,
-    (uri, via): (Uri, Via),
+    (uri, via, Extension(client)): Sender,
     Path((shard, slot)): Path<(u16, u32)>,
     Query(query): Query<CurrentQuery>,
 ) -> Result<Json<Progress>, ErrorBody> {
@@ -145,17 +170,13 @@ async fn get_progress(
         return Err(unproved(uri).await);
     }
     let path = format!("/v1/blocks/{shard}/{slot}?current=true");
-    let mut refusal = unanswered();
-    for answer in ask::<Progress>(&follower, &via, |upstream| upstream.get(&path)).await? {
-        match answer {
-            Ok(progress) if progress.step != Step::Final => return Ok(Json(progress)),
-            // The verdict is on its way here, and is not served before it is checked.
-            Ok(_) => return Err(unanswered()),
-            Err(Failure::Refused(it)) if it.code == ErrorCode::NotFound => refusal = it,
-            Err(_) => {}
-        }
-    }
-    Err(refusal)
+    let route = Route::choose(&follower, &via, Among::Any)?;
+    let place = follower.places.take(client, Errand::Unsigned)?;
+    let answers = route.ask::<Progress>(Some(place), |upstream| upstream.get(&path)).await;
+    let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(unanswered);
+    // A verdict is on its way here, and is not served before it is checked.
+    let account = answers.into_iter().flatten().next().filter(|it| it.step != Step::Final);
+    account.map(Json).ok_or(refusal)
 }
 
 async fn get_status(
@@ -164,7 +185,8 @@ async fn get_status(
     Query(query): Query<CurrentQuery>,
 ) -> Result<Json<Status>, ErrorBody> {
     if query.current {
-        horizon::reach(&follower, &via).await?;
+        // A shared question cannot list the followers that each client's has passed.
+        horizon::reach(&follower, if via.is_direct() { Among::Any } else { Among::Nearer }).await?;
     }
     Ok(Json(follower.status()))
 }

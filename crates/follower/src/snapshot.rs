@@ -1,7 +1,7 @@
 //! The parts of a header's snapshot that clients can open. Each is fetched when a client first asks
 //! for it, and checked against the follower's own header.
 
-use crate::{follower::Follower, upstream::json};
+use crate::{follower::Follower, timers::REST_AFTER_FAILURE, upstream::json};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_api::{
     Source,
@@ -9,7 +9,10 @@ use lattice_api::{
 };
 use lattice_protocol::{Finality, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
 use serde::de::DeserializeOwned;
-use tokio::sync::Mutex;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
 
 #[derive(Default)]
 pub struct Openings {
@@ -17,7 +20,8 @@ pub struct Openings {
     pub work: Latest<WorkProof>,
 }
 
-pub struct Latest<T>(Mutex<Option<T>>);
+/// With the moment from which it may be fetched again.
+pub struct Latest<T>(Mutex<(Option<T>, Instant)>);
 
 pub trait Opening: Clone + DeserializeOwned {
     const PATH: &str;
@@ -61,7 +65,7 @@ impl Opening for WorkProof {
 
 impl<T> Default for Latest<T> {
     fn default() -> Self {
-        Self(Mutex::new(None))
+        Self(Mutex::new((None, Instant::now())))
     }
 }
 
@@ -72,10 +76,13 @@ impl<T: Opening> Latest<T> {
             ErrorCode::CatchingUp.because("no upstream has opened this follower's latest snapshot")
         };
         let opened = tokio::time::timeout(crate::timers::RECEIPT_PATIENCE, async {
-            let mut latest = self.0.lock().await;
+            let (latest, next_fetch) = &mut *self.0.lock().await;
             let snapshot = follower.held().header().snapshot;
             latest.take_if(|it| it.finality().header.snapshot != snapshot);
             if latest.is_none() {
+                // Also after a failure, or a client that has hung up: each fetch costs points.
+                sleep_until(*next_fetch).await;
+                *next_fetch = Instant::now() + REST_AFTER_FAILURE;
                 *latest = Self::fetch(follower).await;
             }
             let (latest, shown) = (latest.clone()?, follower.held().shown.clone()?);

@@ -23,6 +23,8 @@ pub const STALLED_AFTER: Duration = Duration::from_secs(10);
 pub const CONFIRMATION: Duration = Duration::from_secs(5);
 /// How long an upstream has to prove a height that it has named.
 pub const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
+/// Between two questions how far the log is, however many clients wait for the answer.
+pub const ROUNDS_APART: Duration = Duration::from_millis(250);
 /// Each forwarded request keeps its place this long at least. That bounds their rate, so clients
 /// cannot use up the points that the follower has at an upstream.
 pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);

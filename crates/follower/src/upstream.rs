@@ -9,7 +9,12 @@ use lattice_api::{
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
-use std::{error::Error, fmt::Display, sync::atomic::AtomicBool, time::Duration};
+use std::{
+    error::Error,
+    fmt::Display,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 use tokio::time::{Instant, timeout};
 
 /// A page of handovers, one of verdicts, and the verdict that ends it.
@@ -40,7 +45,7 @@ pub struct Upstream {
     /// With the moment at which it was last judged.
     standing: Mutex<(UpstreamStatus, Option<Instant>)>,
     /// Whether the last request on a client's behalf went unanswered. It may pass on history all the same.
-    pub was_silent: AtomicBool,
+    pub was_silent: Arc<AtomicBool>,
 }
 
 impl Upstream {
@@ -53,7 +58,7 @@ impl Upstream {
             url: url.trim_end_matches('/').to_owned(),
             http: http.expect("a client without TLS has nothing to load"),
             standing: Mutex::default(),
-            was_silent: false.into(),
+            was_silent: Arc::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The routes, and the OpenAPI description that is generated from them.
 
+mod absence;
 mod changes;
 mod events;
 pub(crate) mod extract;
@@ -138,8 +139,9 @@ pub fn router(
     pages: Router<Api>,
 ) -> Router {
     let api = follow(node, lane, dropped_log_lines);
-    let routes = Router::from(documented()).merge(pages).with_state(api.clone());
-    guarded(routes, &Desk::from_ref(&api)).layer(from_fn_with_state(api, attend))
+    let desk = Desk::from_ref(&api);
+    let (routes, pages) = (Router::from(documented()), pages.with_state(api.clone()));
+    guarded(routes.with_state(api.clone()), pages, &desk).layer(from_fn_with_state(api, attend))
 }
 
 /// What `source` can prove and the `others`, under the same limits, for [`crate::serve_within`].
@@ -147,14 +149,17 @@ pub fn router(
 pub fn proved_router(source: Arc<dyn Source>, capacity: Capacity, others: Router) -> Router {
     let desk = Desk { source, shares: Shares::new(capacity) };
     let others = others.layer(Extension(desk.clone()));
-    guarded(Router::from(proved()).with_state(desk.clone()).merge(others), &desk)
+    guarded(Router::from(proved()).with_state(desk.clone()), others, &desk)
 }
 
-fn guarded(routes: Router, desk: &Desk) -> Router {
+fn guarded(routes: Router, others: Router, desk: &Desk) -> Router {
     routes
+        .route_layer(from_fn_with_state(desk.clone(), absence::confirm))
+        .merge(others)
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             ErrorCode::MethodNotAllowed.because(format!("{} does not take {method}", uri.path()))
         })
+        .layer(from_fn(origins::answer_preflight))
         .layer(from_fn_with_state(desk.shares.admission.clone(), admit))
         .layer(from_fn(events::keep_browsers_trying))
         .layer(from_fn(origins::allow))

@@ -5,10 +5,12 @@
 
 use axum::{
     extract::Request,
-    http::{HeaderValue, Method, StatusCode, header},
+    http::{HeaderName, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+
+const ANYONE: [(HeaderName, &str); 1] = [(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
 
 fn is_open(method: &[u8], path: &str) -> bool {
     match (method, path) {
@@ -21,21 +23,23 @@ fn is_open(method: &[u8], path: &str) -> bool {
     }
 }
 
-pub async fn allow(request: Request, next: Next) -> Response {
+/// Inside the limits, so that a preflight is paid for.
+pub async fn answer_preflight(request: Request, next: Next) -> Response {
     let intended = request.headers().get(header::ACCESS_CONTROL_REQUEST_METHOD);
-    let intended = intended.filter(|_| request.method() == Method::OPTIONS);
-    let method = intended.map_or(request.method().as_str().as_bytes(), HeaderValue::as_bytes);
-    if !is_open(method, request.uri().path()) {
+    let is_allowed = intended.is_some_and(|it| is_open(it.as_bytes(), request.uri().path()));
+    if request.method() != Method::OPTIONS || !is_allowed {
         return next.run(request).await;
     }
-    let anyone = [(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
-    if intended.is_some() {
-        let terms = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),
-            (header::ACCESS_CONTROL_MAX_AGE, "86400"),
-        ];
-        return (StatusCode::NO_CONTENT, anyone, terms).into_response();
+    let terms =
+        [(header::ACCESS_CONTROL_ALLOW_HEADERS, "*"), (header::ACCESS_CONTROL_MAX_AGE, "86400")];
+    (StatusCode::NO_CONTENT, ANYONE, terms).into_response()
+}
+
+/// Outside the limits, so that a page can read their refusals.
+pub async fn allow(request: Request, next: Next) -> Response {
+    if !is_open(request.method().as_str().as_bytes(), request.uri().path()) {
+        return next.run(request).await;
     }
     let exposed = [(header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after")];
-    (anyone, exposed, next.run(request).await).into_response()
+    (ANYONE, exposed, next.run(request).await).into_response()
 }

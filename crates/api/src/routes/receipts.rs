@@ -40,15 +40,16 @@ impl CurrentQuery {
 }
 
 /// Gives a refusal only if it holds beside all that was final anywhere when the request came.
-/// A node that lags or is cut off may not know the key, the motion or the dispute that would
-/// make the request count. `attempt` gets the moment by which it must answer.
+/// A node that lags or is cut off may not know the key, the block, the motion or the dispute that
+/// would make the request count. `attempt` gets the moment by which it must answer.
 pub async fn confirmed<T, Attempt: Future<Output = Result<T, ErrorBody>>>(
     api: &Api,
     attempt: impl Fn(Instant) -> Attempt,
 ) -> Result<T, ErrorBody> {
+    use ErrorCode::{BadSignature, Refused, UnknownBlock};
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
     let refusal = match attempt(deadline).await {
-        Err(error) if matches!(error.code, ErrorCode::BadSignature | ErrorCode::Refused) => error,
+        Err(error) if matches!(error.code, BadSignature | Refused | UnknownBlock) => error,
         answer => return answer,
     };
     match timeout_at(deadline, current(api)).await {

@@ -3,7 +3,6 @@
 use super::extract::{Path, Query};
 use crate::{
     feed::Archive,
-    history::Proved,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
     source::Desk,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
@@ -39,18 +38,8 @@ pub async fn get_verdict(
     Path((shard, slot)): Path<(u16, u32)>,
     Query(query): Query<ProofQuery>,
 ) -> Result<Json<ProvedVerdict>, ErrorBody> {
-    let look_up = || {
-        let has_it = |it: &Proved| matches!(it.find(shard, slot), Ok(Some(_)));
-        let history = desk.source.serving(&has_it)?;
-        history.find(shard, slot).map(|found| (history, found))
-    };
-    let (mut history, mut found) = look_up()?;
-    if found.is_none()
-        && let Some(confirmation) = desk.source.confirmation()
-    {
-        confirmation.await?;
-        (history, found) = look_up()?;
-    }
+    let history = desk.source.serving(&|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
+    let found = history.find(shard, slot)?;
     history.ensure_shard(shard)?;
     let verdict = found.ok_or_else(|| {
         ErrorCode::NotFinal.because(format!("shard {shard}, slot {slot} has no final verdict"))

@@ -96,6 +96,7 @@ fn cost(method: &Method, path: &str) -> u32 {
 fn weight(method: &Method, path: &str) -> Weight {
     let folders = ["/v1/verdicts/", "/v1/blocks/"];
     match path {
+        _ if method == Method::OPTIONS => Weight::Light,
         "/v1/proofs" => Weight::Proof,
         _ if method == Method::POST => Weight::Lookup,
         // A follower waits for its upstream.

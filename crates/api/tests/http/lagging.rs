@@ -416,3 +416,36 @@ async fn a_node_that_is_cut_off_gives_no_account_of_a_block_as_current() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_calls_nothing_absent() {
+    let network = Network::ready().await;
+    network.cut_off(0, true);
+    let paths = [
+        "verdicts/0/1",
+        "verdicts/9/1",
+        "verdicts?shard=9",
+        "events?shard=9",
+        "shards/9",
+        "blocks/0/1",
+        "validators/9",
+    ];
+    let ask = async |path| network.ask("GET", &format!("/v1/{path}"), "").await.0;
+    assert_eq!(join_all(paths.map(&ask)).await, [503; 7]);
+    assert_eq!(ask("no-such-route").await, 404);
+    network.cut_off(0, false);
+    for path in paths {
+        assert_eq!(eventually(async || Some(ask(path).await).filter(|it| *it != 503)).await, 404);
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_that_lags_call_a_logged_block_unknown() {
+    let network = Network::ready().await;
+    network.delay(CUT_OFF, 2500);
+    for slot in 1..4 {
+        let report = network.report(2, network.open(slot).await, reading(Finding::Valid, 300));
+        let answer = network.client(CUT_OFF).submit_report(&report).await;
+        assert_ne!(answer.err().and_then(code), Some(ErrorCode::UnknownBlock));
+    }
+}

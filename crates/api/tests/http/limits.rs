@@ -164,3 +164,11 @@ async fn no_number_of_addresses_can_hold_the_connection_that_a_witness_needs() {
         assert!(answer.starts_with("HTTP/1.1 200"), "beside {addresses} addresses");
     }
 }
+
+#[tokio::test]
+async fn a_preflight_costs_points_as_any_request_does() {
+    let network = Network::partly(1).await;
+    let preflight = "OPTIONS /v1/verdicts HTTP/1.1\r\naccess-control-request-method: GET\r\n\r\n";
+    let answers = exchange(&network, GREEDY, &(preflight.repeat(500) + STATUS)).await;
+    assert!(answers.starts_with("HTTP/1.1 204") && answers.contains("HTTP/1.1 429"));
+}

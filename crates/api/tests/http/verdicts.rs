@@ -119,7 +119,10 @@ async fn without_a_quorum_a_submission_stays_pending() {
     let (status, receipt) = network.ask("POST", "/v1/blocks", body).await;
     assert_eq!(status, 202, "{receipt}");
     assert!(receipt.contains(r#""status":"pending""#));
-    assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
+    assert_eq!(
+        network.client(0).verdict(0, 1).await.unwrap_err().code(),
+        Some(ErrorCode::CatchingUp)
+    );
     let stalled = async || network.ask("GET", "/", "").await.1.contains("Nothing has become final");
     eventually(async || stalled().await.then_some(())).await;
 }

@@ -4,13 +4,17 @@ use crate::{
     mock::SEED,
     rig::{Running, Validator, genesis, listen, verdict},
 };
+use futures::future::join_all;
 use lattice_api::{
     following::UpstreamState::Current,
     wire::{ErrorCode, Outcome},
 };
 use lattice_protocol::{Block, Secret, Signed, Verdict};
 use lattice_store::MemoryDisk;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 fn block(slot: u32, units: u64) -> Signed<Block> {
     let (salt, result) = <_>::default();
@@ -60,7 +64,7 @@ async fn the_receipt_for_a_slot_that_has_its_verdict_is_the_follower_s_own() {
 async fn one_of_two_validators_cannot_decide_a_receipt_even_at_the_end_of_a_long_line() {
     let honest = Validator::with(&genesis(), &[]).await;
     let liar = Validator::of(&honest).await;
-    liar.conduct.lock().refuses = true;
+    liar.conduct.lock().refuses = Some(ErrorCode::Refused);
     let mut line = vec![Running::behind(&[&honest.url, &liar.url]).await];
     for last in 0..4 {
         line.push(Running::behind(&[line[last].client.url()]).await);
@@ -73,4 +77,70 @@ async fn one_of_two_validators_cannot_decide_a_receipt_even_at_the_end_of_a_long
     let answer = line[4].client.submit_block(&block(1, 1)).await;
     assert_eq!(answer.unwrap_err().code(), Some(ErrorCode::CatchingUp));
     assert_eq!(honest.conduct.lock().blocks, [block(1, 1).message]);
+}
+
+async fn behind_two() -> (Validator, Validator, Running) {
+    let one = Validator::with(&genesis(), &[]).await;
+    let other = Validator::of(&one).await;
+    let follower = Running::behind(&[&one.url, &other.url]).await;
+    let are_current = || [0, 1].map(|it| follower.state(it)) == [Current; 2];
+    one.run_until(|| follower.is_ready_with(0) && are_current()).await;
+    (one, other, follower)
+}
+
+#[tokio::test]
+async fn a_refusal_is_not_passed_on_while_a_silent_upstream_may_have_taken_the_block() {
+    let (refusing, silent, follower) = behind_two().await;
+    refusing.conduct.lock().refuses = Some(ErrorCode::Refused);
+    silent.conduct.lock().serves_only_history = true;
+    let answer = follower.client.submit_block(&block(1, 1)).await;
+    assert_eq!(answer.unwrap_err().code(), Some(ErrorCode::CatchingUp));
+}
+
+#[tokio::test]
+async fn a_receipt_does_not_wait_until_the_request_to_a_hung_upstream_times_out() {
+    let (_, hung, follower) = behind_two().await;
+    hung.conduct.lock().hangs = true;
+    let sent = Instant::now();
+    assert_eq!(follower.client.submit_block(&block(1, 1)).await.unwrap().status, Outcome::Counted);
+    assert!(sent.elapsed() < Duration::from_secs(6));
+}
+
+#[tokio::test]
+async fn requests_that_anyone_can_make_leave_room_for_a_producer_s_block() {
+    let (validator, _, follower) = behind_two().await;
+    let client = &follower.client;
+    let forged = Signed { signature: block(9, 1).signature, ..block(1, 1) };
+    let flood = join_all((0..200).map(async |nth| {
+        loop {
+            match nth % 2 {
+                0 => drop(client.submit_block(&forged).await),
+                _ => drop(client.current_progress(0, 1).await),
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }));
+    let produce = async {
+        for slot in 2..22 {
+            tokio::time::sleep(Duration::from_millis(70)).await;
+            let refusal = client.submit_block(&block(slot, 1)).await.err();
+            assert_ne!(refusal.and_then(|it| it.code()), Some(ErrorCode::Busy));
+        }
+    };
+    tokio::select! {
+        () = produce => {}
+        _ = flood => {}
+    }
+    assert!(validator.conduct.lock().blocks.iter().any(|it| it.slot > 1));
+}
+
+#[tokio::test]
+async fn clients_share_the_question_how_far_the_log_is() {
+    let (validator, _, follower) = behind_two().await;
+    validator.conduct.lock().statuses = 0;
+    let began = Instant::now();
+    let answers = join_all((0..100).map(|_| follower.client.current_status())).await;
+    assert!(answers.iter().all(Result::is_ok));
+    let most = 2 + began.elapsed().as_millis() as usize / 250;
+    assert!(validator.conduct.lock().statuses <= most);
 }

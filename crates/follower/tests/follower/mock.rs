@@ -166,8 +166,8 @@ impl Source for Mock {
         Ok(self.latest())
     }
 
-    fn confirmation(&self) -> Option<BoxFuture<'_, Result<(), ErrorBody>>> {
-        None
+    fn confirmation(self: Arc<Self>) -> BoxFuture<'static, Result<(), ErrorBody>> {
+        async { Ok(()) }.boxed()
     }
 
     fn heights(&self) -> BoxStream<'static, ()> {

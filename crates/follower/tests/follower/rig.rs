@@ -76,7 +76,11 @@ pub struct Conduct {
     pub hangs: bool,
     pub serves_only_history: bool,
     pub refuses_history: Option<ErrorCode>,
-    pub refuses: bool,
+    pub refuses: Option<ErrorCode>,
+    /// How many requests for a status have come.
+    pub statuses: usize,
+    /// It serves the history of this one, as if its own came late.
+    pub delayed: Option<String>,
     pub blocks: Vec<Block>,
     pub testimonies: Vec<Testimony>,
 }
@@ -108,8 +112,8 @@ impl Validator {
         let [for_blocks, for_proofs, for_all] = [(); 3].map(|()| conduct.clone());
         let take_block = async move |Json(block): Json<Signed<Block>>| {
             for_blocks.lock().blocks.push(block.message);
-            if for_blocks.lock().refuses {
-                return Err(ErrorCode::Refused.because("it says so"));
+            if let Some(code) = for_blocks.lock().refuses {
+                return Err(code.because("it says so"));
             }
             Ok(Receipt {
                 status: Outcome::Counted,
@@ -121,6 +125,8 @@ impl Validator {
         let misbehave = move |request: Request, next: Next| {
             let Conduct { lie, hangs, serves_only_history, refuses_history, .. } = *for_all.lock();
             let is_history = request.uri().path() == "/v1/history";
+            for_all.lock().statuses += usize::from(request.uri().path() == "/v1/status");
+            let delayed = for_all.lock().delayed.clone().filter(|_| is_history);
             let lie = lie.filter(|_| is_history);
             async move {
                 if hangs || (serves_only_history && !is_history) {
@@ -128,6 +134,11 @@ impl Validator {
                 }
                 if let Some(code) = refuses_history.filter(|_| is_history) {
                     return code.because("it says so").into_response();
+                }
+                if let Some(url) = delayed {
+                    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+                    let answer = http.get(format!("{url}{}", request.uri())).send().await.unwrap();
+                    return answer.bytes().await.unwrap().into_response();
                 }
                 let response = next.run(request).await;
                 let Some(lie) = lie else { return response };

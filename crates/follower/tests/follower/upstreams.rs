@@ -182,3 +182,23 @@ async fn it_follows_a_network_that_grows_and_shrinks() {
     assert_eq!((late.status().era, late.status().rules.validators), (2, 4));
     assert_eq!(late.served(&genesis()).await, verdicts(0..12));
 }
+
+#[tokio::test]
+async fn it_denies_nothing_while_its_heights_keep_arriving_late() {
+    let validator = Validator::with(&genesis(), &verdicts(0..4)).await;
+    let past = Validator::with(&genesis(), &verdicts(0..4)).await;
+    validator.conduct.lock().delayed = Some(past.url.clone());
+    let near = Running::behind(&[&validator.url]).await;
+    let far = Running::behind(&[near.client.url()]).await;
+    until(|| near.is_ready_with(4) && far.is_ready_with(4)).await;
+    (0..300).for_each(|_| validator.grow(&[]));
+    validator.grow(&verdicts(4..8));
+    let questions = [(&near, 0), (&near, 9), (&far, 0), (&far, 9)];
+    let answers = tokio::select! {
+        answers = join_all(questions.map(|(it, shard)| it.client.verdict(shard, 1))) => answers,
+        () = past.run_until(|| false) => unreachable!(),
+    };
+    for answer in answers {
+        assert_eq!(answer.unwrap_err().code(), Some(ErrorCode::CatchingUp));
+    }
+}
