@@ -184,6 +184,9 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
 #[tokio::test]
 async fn an_objection_that_is_kept_for_the_backing_is_pending_after_its_key_has_been_replaced() {
     let network = Network::ready().await;
+    // An unanswered objection soon opens a dispute, unless its author has opened another.
+    let earlier = network.report(3, network.open(0).await, reading(Finding::Timeout, 12_000));
+    network.client(0).submit_report(&earlier).await.unwrap();
     let block = network.open(1).await;
     let objection = network.report(3, block, reading(Finding::Timeout, 12_000));
     let send = async |report| {
@@ -352,6 +355,7 @@ async fn a_forked_node_does_not_pass_the_end_of_its_history_for_the_networks() {
     }
     let view = |node: usize| network.members[node].handle.stats().view;
     eventually(async || (view(0) > view(CUT_OFF.into()) + 4).then_some(())).await;
+    eventually(async || network.members[0].handle.is_ready().then_some(())).await;
     network.cut_off(CUT_OFF, false);
     let stray = network.client(CUT_OFF);
     let is_forked = async || matches!(stray.health().await, Ok(Health::Forked { .. }));
