@@ -224,11 +224,12 @@ fn a_first_start_listens_for_a_witness() {
     assert_nothing_is_lost(begin_again_beside_a_witness_after(2));
 }
 
-/// To the three this is a launch with one validator down, which has no hold.
+/// To the three this is a launch with one validator down.
 #[test]
-#[should_panic(expected = "fork")]
-fn known_issue_a_first_start_waits_for_a_witness_that_comes_late() {
-    assert_nothing_is_lost(begin_again_beside_a_witness_after(10));
+fn a_first_start_waits_for_a_witness_that_comes_late() {
+    for seconds in [10, 29] {
+        assert_nothing_is_lost(begin_again_beside_a_witness_after(seconds));
+    }
 }
 
 /// The fourth went down during a hold, with batches that the three then made final. All are stopped,
