@@ -162,3 +162,23 @@ async fn a_record_beside_a_link_moves_to_the_key_and_outlives_the_deploy() {
     }
     homes.decide(2).await;
 }
+
+/// That release's held batches were notarized, and its journals list their votes.
+#[tokio::test]
+async fn a_network_that_the_fifth_release_left_in_a_hold_goes_on_with_the_held_verdict() {
+    let folder = unpack("0.5.0-killed-in-a-hold.tar.gz");
+    crate::released::trust_three(&folder);
+    let served: serde_json::Value = serde_json::from_str(&folder.read("verdicts.jsonl")).unwrap();
+    let mut nodes = start_nodes::<4>(&folder);
+    for node in &mut nodes {
+        let held = node.eventually(&folder, async |api| api.verdict(0, 2).await.ok()?).await;
+        let first = node.eventually(&folder, async |api| api.verdict(0, 1).await.ok()?).await;
+        assert_eq!(
+            first.verdict,
+            serde_json::from_value::<lattice_api::wire::ProvedVerdict>(served.clone())
+                .unwrap()
+                .verdict
+        );
+        assert_eq!((held.verdict.sequence, held.verdict.reason), (1, None));
+    }
+}
