@@ -99,7 +99,7 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
 async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_history() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 40)).await;
+    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 160)).await;
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("for n in 0 1 2; do rm -r $n/data $n/*.signed*; done");
     (0..3).for_each(|node| homes.init(node));
@@ -131,7 +131,7 @@ async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_h
 async fn a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 40)).await;
+    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 160)).await;
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("cp -r 3/data unaware; for n in 0 1 2; do rm -r $n/data $n/*.signed*; done");
     (0..3).for_each(|node| homes.init(node));
