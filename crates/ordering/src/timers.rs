@@ -63,7 +63,8 @@ pub const ASK_RETRY: Retry = Retry::between(ticks(3), ticks(3).saturating_mul(4)
 /// From the question that a quorum answers, before a node vouches for its record while some peers are
 /// silent. It covers the longest round trip of the envelope.
 pub const LISTENED_FOR: Duration = secs(3);
-/// Between two answers of a peer that is being asked. Among 900 on slow links, several asks fit.
+/// A longer gap between the answers of a peer that is being asked, or between two views, was an
+/// outage. Among 900 on slow links, several asks fit.
 pub const AWAY_AFTER: Duration = secs(10);
 /// From joining after a cold start, to the first binding vote. It is what a witness has to get through
 /// in, and all that the minute can spare: on the envelope's slowest links, verdicts then take 52 s.

@@ -203,6 +203,19 @@ fn a_witness_that_starts_25_s_late_saves_the_verdicts() {
     }
 }
 
+/// For 35 s, from just after their start or from within the hold. The witness comes 8 s after that.
+#[test]
+fn an_outage_or_a_pause_of_all_three_does_not_use_up_their_hold() {
+    let pause = |machine| Fault::Pause { machine, lasts: 35_000, clock_runs: true };
+    for second in [2, 5, 12] {
+        let story = Story::new().pass(10).back_up(&THREE).pass(10);
+        let story = story.cut(FOURTH, &THREE, second + 43).go_back().pass(second);
+        for story in [story.clone().cut(0, &ALL, 35).cut(1, &ALL, 35), story.each(&THREE, pause)] {
+            assert_nothing_is_lost(story.pass(60).heal(&ALL));
+        }
+    }
+}
+
 /// Every seat answers at once.
 #[test]
 fn all_that_go_back_to_before_a_handover_hear_its_newcomer() {
