@@ -282,3 +282,11 @@ fn so_it_does_after_they_have_restarted_in_the_hold() {
         story.restart(&[0], Kill, 0).restart(&[1, 2], fate, 0).assert_they_wait(0);
     }
 }
+
+#[test]
+fn a_witness_at_such_an_address_need_be_up_for_only_a_second() {
+    let story =
+        Story::new().with_sites().pass(10).back_up(&THREE).pass(10).then(Fault::Relocate(FOURTH));
+    let story = story.restart(&[FOURTH], EmptyFolder, 15).go_back().pass(16);
+    story.restart(&[FOURTH], Reset, 0).assert_they_wait(0);
+}
