@@ -11,7 +11,8 @@ many as fit, and the journal adds what it has. The witness shows the one for the
 Our first try still forked. The unreadable lock came first, and got the witness ignored as a forger. Such failures are now
 counted apart. Fetching the handovers from others, as a reviewer proposed, fails in this story, since no copy is left.
 
-A starting node now also shows its lock at once, and not only after 3 s.
+A starting node now also calls the silent and shows its lock at once, and not only after 3 s
+(`a_witness_at_such_an_address_need_be_up_for_only_a_second`, which forks without either).
 
 **Tests.** `a_witness_without_handovers_is_heeded_though_no_one_can_check_its_lock`, which had been expected to fork, and
 `so_is_one_that_has_only_its_record_and_is_two_eras_ahead`. Both forked on the first try.
