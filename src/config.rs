@@ -20,9 +20,6 @@ pub struct Sources {
     config: Option<PathBuf>,
     #[command(flatten)]
     flags: Choices,
-    /// Take the data folder for this validator's, although nothing in it shows that
-    #[arg(long)]
-    adopt: bool,
 }
 
 /// The flags, which are also the file's keys.
@@ -58,6 +55,12 @@ struct Choices {
     /// Propose and approve whatever makes the validators, stakes and shards match this JSON file
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
+    /// Run this program, of the previous release, until the network switches to this one
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
+    /// Take the data folder for this validator's, although nothing in it shows that
+    #[arg(long)]
+    adopt: bool,
     /// How logs are written to standard error [default: text]
     #[arg(long, value_name = "FORMAT", ignore_case = true)]
     #[serde(alias = "log-format", deserialize_with = "log_format")]
@@ -87,6 +90,7 @@ pub struct Config {
     pub lanes: LaneCount,
     pub join: bool,
     pub roster: Option<PathBuf>,
+    pub previous: Option<PathBuf>,
     pub adopt: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
@@ -94,7 +98,7 @@ pub struct Config {
 
 impl Config {
     /// Paths in the file, and the default ones, start from the file's folder.
-    pub fn resolve(Sources { config, flags, adopt }: Sources) -> anyhow::Result<Self> {
+    pub fn resolve(Sources { config, flags }: Sources) -> anyhow::Result<Self> {
         let file = config.as_deref();
         let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
         let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
@@ -112,7 +116,9 @@ impl Config {
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             join: flags.join || file.join,
             roster: flags.roster.or(file.roster.map(|at| home.join(at))),
-            adopt,
+            // With a folder in front, a bare name is not looked for in $PATH.
+            previous: flags.previous.or(file.previous.map(|at| Path::new(".").join(home).join(at))),
+            adopt: flags.adopt || file.adopt,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
         })
@@ -134,9 +140,12 @@ impl Config {
             ("log_level", self.log_level.as_str().to_ascii_lowercase()),
         ];
         let roster = self.roster.as_deref().map(absolute).transpose()?.map(|at| ("roster", at));
+        let previous = self.previous.as_deref().map(absolute).transpose()?;
         let settings =
-            settings.into_iter().chain(roster).map(|(key, value)| (key.into(), value.into()));
-        let settings = settings.chain(self.join.then(|| ("join".into(), true.into())));
+            settings.into_iter().chain(roster).chain(previous.map(|at| ("previous", at)));
+        let switches = [("join", self.join), ("adopt", self.adopt)].into_iter().filter(|it| it.1);
+        let settings = settings.map(|(key, value)| (key.into(), value.into()));
+        let settings = settings.chain(switches.map(|(key, value)| (key.into(), value.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }
 }

@@ -10,6 +10,7 @@ use crate::{
     worker::{self, Placement},
 };
 use anyhow::{Context, anyhow, ensure};
+use lattice_api::client::Client;
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
 use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
@@ -38,7 +39,7 @@ Examples:
   lattice node --config /etc/lattice/node.toml --lanes 4 --log-format json
   lattice node --key erin.key --join --listen 0.0.0.0:7600
   lattice node --key alice.key --roster /var/lib/chain/roster.json
-  lattice node --key alice.key --previous /opt/lattice-0.4.0/lattice
+  lattice node --key alice.key --previous /opt/lattice-0.5.0/lattice
   lattice node --key alice.key --print-config > node.toml
 
 Exits 0 after SIGTERM or SIGINT, 2 if a key, the genesis or a setting is wrong, and 3 if it cannot
@@ -81,16 +82,17 @@ pub fn run<E: Executor>(
         let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
         place(&config, &committee, known, &secrets).map(|(secret, listen)| (record, secret, listen))
     };
-    let mut withdrawal = None;
-    if let Some(process) = process.as_mut().filter(|_| args.upgrade.is_asked_for()) {
+    let is_upgrading = Upgrade::is_due(&config, &committee);
+    if let Some(process) = process.as_mut().filter(|_| is_upgrading) {
         source.make_way();
         let (record, _, listen) = prepare(false)?;
         let upgrade = Upgrade::new(&config, &committee, listen);
         let Some(shown) = process.unless_stopped(upgrade.await_switch(&record))? else {
             return Ok(ExitCode::SUCCESS);
         };
-        process.taken_over_at = shown?;
-        withdrawal = Some(upgrade.withdraw_signal());
+        process.taken_over_at = shown.map_err(|cause| Unavailable(format!("{cause:#}")))?;
+    } else if process.is_some() && config.previous.is_some() {
+        tracing::info!("{}", upgrade::SWITCHED);
     }
     let (record, secret, listen) = prepare(process.is_some())?;
     let Some(mut process) = process else {
@@ -107,7 +109,11 @@ pub fn run<E: Executor>(
         process.on_start = Some(Box::new(|node| watcher.spawn(node)));
     }
     let build = async || {
-        withdrawal.map(tokio::spawn);
+        if is_upgrading || config.previous.is_some() {
+            let (node, keys) =
+                (Client::new(&format!("http://{}", config.api)), KeyFiles::beside(&config.key));
+            tokio::spawn(upgrade::signal::withdraw(node, keys, *committee.id()));
+        }
         let disk = Arc::new(FolderDisk::open(&config.data)?);
         upgrade::ratchet::advance(&config.data)?;
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);

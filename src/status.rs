@@ -2,9 +2,12 @@ use crate::{
     exit,
     output::Output,
     remote::{Remote, repeat},
-    upgrade::readiness::Switch,
+    upgrade::{
+        readiness::{Readiness, Switch},
+        signal::absent_seats,
+    },
 };
-use lattice_api::client::ClientError;
+use lattice_api::client::{Client, ClientError};
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
 use lattice_node::RosterState;
 use lattice_node::Wait;
@@ -71,11 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         match client.validator(status.validator).await {
             Ok(detail) => {
-                let motions = match status.pending_motions {
-                    0 => Vec::new(),
-                    _ => client.motions().await.map(|page| page.motions).unwrap_or_default(),
-                };
-                let switch = Switch::of(&motions, &status.rules);
+                let switch = switch_of(client, &status).await;
                 Ok(Overview { switch, ..Overview::new(status, Some(detail.entry)) })
             }
             // Its disk may have begun to hang too lately for the first status to show it.
@@ -87,6 +86,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })?;
     args.output.print(&overview)?;
     Ok(exit::answer(overview.status.warnings.is_empty()))
+}
+
+async fn switch_of(client: &Client, status: &Status) -> Option<Switch> {
+    let (version, page) = (&status.version, &client.motions().await.ok()?);
+    let with = |absent: &_| Readiness { version, page, absent }.switch(status.validator);
+    // Most of the time there is none, and the list of validators is a large answer.
+    with(&<_>::default())?;
+    with(&absent_seats(client).await.ok()?)
 }
 
 impl Overview {

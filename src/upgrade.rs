@@ -5,24 +5,26 @@ mod previous;
 pub mod ratchet;
 pub mod readiness;
 mod roll_call;
+pub mod signal;
 
 use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use lattice_api::{client::Client, hear_followers, wire::HandoverPage};
 use lattice_link::UdpSocket;
-use lattice_node::{Node, THIS_RELEASE};
-use lattice_protocol::{Committee, Digest, Handover, Release, Secret, ValidatorId};
+use lattice_node::{Census, Node};
+use lattice_protocol::{Committee, Handover, Release, Secret, ValidatorId};
 use lattice_store::{
     DataFile, Disk, FolderView, Journaled, KeptHandovers, Known, MemoryDisk, MemorySigningDisk,
     NO_SEAT,
 };
 use previous::Previous;
-use readiness::{Step, names_this_release};
+use readiness::names_this_release;
+use roll_call::RollCall;
 use serde::Deserialize;
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -32,9 +34,10 @@ use tokio::{
 };
 use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
+pub const SWITCHED: &str =
+    "the network has switched to this release, so --previous is no longer needed";
+
 const LOOKS_APART: Duration = Duration::from_millis(250);
-/// The list of motions can be a large answer.
-const STEPS_APART: Duration = Duration::from_secs(3);
 /// For the handover to reach the other nodes of the previous release.
 const LINGER: Duration = Duration::from_secs(1);
 /// A running node lets a switch pass that is this near to lapsing. Those who take it just before
@@ -44,14 +47,15 @@ const HEIGHTS_TO_SPARE: u64 = 16;
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
 /// As long as a witness has in a cold start (`docs/recovery.md`). The files may be a snapshot's.
 const ASKED_FOR: Duration = Duration::from_secs(33);
+/// A child that was started again after a failed switch has made a height by then, if it has a quorum.
+const RESTARTED_WITHIN: Duration = Duration::from_secs(45);
+/// Before a node signals again after a failed switch. It doubles, since each costs the log a pause.
+const FIRST_REST: Duration = Duration::from_secs(90);
 
 #[derive(clap::Args)]
 #[group(id = "upgrade")]
 pub struct Args {
-    /// Run this program, of the previous release, until the network switches to this one
-    #[arg(long, value_name = "FILE")]
-    previous: Option<PathBuf>,
-    #[arg(long, hide = true, requires = "previous")]
+    #[arg(long, hide = true)]
     child_of: Option<i32>,
 }
 
@@ -62,6 +66,15 @@ struct Glance {
     ready: bool,
     era: u64,
     height: u64,
+    mismatch: Option<String>,
+}
+
+/// Why the previous release was stopped.
+enum Ending {
+    /// It was ready, at this height, when it showed the switch.
+    Switch(u64),
+    /// Peers have gone on to this release.
+    LeftBehind,
 }
 
 pub struct Upgrade<'a> {
@@ -74,17 +87,13 @@ pub struct Upgrade<'a> {
 }
 
 impl Args {
-    pub fn is_asked_for(&self) -> bool {
-        self.previous.is_some()
-    }
-
     /// Returns only in the node's own process, or with an error.
     pub fn leave_if_child(&self, config: &Config) -> anyhow::Result<()> {
-        match (&self.previous, self.child_of) {
+        match (&config.previous, self.child_of) {
             (Some(program), Some(parent)) => Err(previous::become_it(program, config, parent)),
             // After the switch it may be gone.
             (Some(program), None) if !ratchet::has_advanced(&config.data) => {
-                previous::check(program)
+                previous::check(program, config)
             }
             _ => Ok(()),
         }
@@ -121,65 +130,142 @@ impl<'a> Upgrade<'a> {
         (known.committee, has_switched)
     }
 
-    /// Returns once a quorum's handover has ended the previous release's time, and that has stopped.
-    /// Gives the last height that it showed, if it was running and ready then.
+    fn keys(&self) -> KeyFiles {
+        KeyFiles::beside(&self.config.key)
+    }
+
+    fn seat(&self, committee: &Committee) -> ValidatorId {
+        seat_in(committee, &self.keys()).map_or(NO_SEAT, |(seat, _)| seat)
+    }
+
+    fn read_folder(&self) -> anyhow::Result<(Arc<Committee>, bool)> {
+        Ok(self.read(Arc::new(FolderView::open(&self.config.data)?)))
+    }
+
+    /// Whether an earlier release has run on these files, or may be about to, and this one has not.
+    pub fn is_due(config: &Config, genesis: &Committee) -> bool {
+        let has_journal = |folder| matches!(Journaled::read(&folder, genesis.id()), Ok(Some(_)));
+        !ratchet::has_advanced(&config.data)
+            && (config.previous.is_some() || FolderView::open(&config.data).is_ok_and(has_journal))
+    }
+
+    /// Returns once this release may take the files, which is for good. Gives the last height that
+    /// the previous release showed, if it was running and ready then.
     pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
+        let Some(program) = &self.config.previous else {
+            return self.await_end_of_earlier_quorum().await.map(|()| None);
+        };
         roll_call::await_free_port(self.listen).await;
-        let folder = Arc::new(FolderView::open(&self.config.data)?);
-        let has_run_here = ratchet::has_advanced(&self.config.data);
-        if !has_run_here && let Some(journal) = Journaled::read(&*folder, self.genesis.id())? {
+        let folder = FolderView::open(&self.config.data)?;
+        if let Some(journal) = Journaled::read(&folder, self.genesis.id())? {
             self.reached.set(Node::height_reached(&journal));
         }
-        let (committee, is_in_folder) = self.read(folder);
+        let (committee, is_in_folder) = self.read(Arc::new(folder));
         let is_kept = || KeptHandovers::view(record).is_some_and(|it| self.read(Arc::new(it)).1);
         // Peers are asked before the child starts. If the files have gone back to a snapshot, it
         // could not read a witness that has switched. That matters only if it may complete a quorum.
-        let has_switched = is_in_folder
-            || is_kept()
-            || (!self.is_spare(&committee).await? && self.hear_witnesses(&committee).await?);
-        let shown = if has_switched { None } else { self.run_previous(committee).await? };
-        tracing::info!(
-            "the network has switched to this release, so --previous is no longer needed"
-        );
+        let has_switched = !self.is_spare(&committee, roll_call::LASTS).await?
+            && (is_in_folder || is_kept() || self.hear_witnesses(&committee).await?);
+        let shown = if has_switched { None } else { self.switch(program, committee).await? };
+        tracing::info!("{SWITCHED}");
         Ok(shown)
     }
 
-    /// Whether the previous release has a quorum without this node.
-    async fn is_spare(&self, committee: &Committee) -> anyhow::Result<bool> {
-        let Ok((me, _)) = seat_in(committee, &KeyFiles::beside(&self.config.key)) else {
-            return Ok(false);
+    /// While the others make a quorum without it, a node of this release could take no part anyway.
+    async fn await_end_of_earlier_quorum(&self) -> anyhow::Result<()> {
+        let (committee, _) = self.read_folder()?;
+        if !self.is_spare(&committee, roll_call::LASTS).await? {
+            return Ok(());
+        }
+        tracing::warn!(
+            "the network runs an earlier release, so this node leaves its files as they are until \
+             that ends. To take part meanwhile, start it with --previous"
+        );
+        let waiting = async {
+            // Longer than the first, since one that fails by chance ends the way back.
+            while self.is_spare(&committee, 2 * roll_call::LASTS).await? {
+                sleep(roll_call::LASTS).await;
+            }
+            Ok(())
         };
-        let found = roll_call::finds_earlier_quorum(committee, me, self.listen).await;
-        found.with_context(|| format!("cannot listen on UDP {}", self.listen))
+        tokio::select! {
+            heard = self.hear_followers(&committee) => heard,
+            ended = waiting => ended,
+        }
+    }
+
+    /// Whether the previous release has a quorum without this node.
+    async fn is_spare(&self, committee: &Committee, within: Duration) -> anyhow::Result<bool> {
+        let me = self.seat(committee);
+        let call = RollCall::at(self.listen, committee, me);
+        Ok(me != NO_SEAT && call.await?.finds_earlier_quorum(within).await?)
+    }
+
+    /// Returns once a follower has proved the switch.
+    async fn hear_followers(&self, committee: &Arc<Committee>) -> anyhow::Result<()> {
+        let (api, reached) = (self.config.api, self.reached.get());
+        let listener =
+            TcpListener::bind(api).await.with_context(|| format!("cannot serve HTTP on {api}"))?;
+        let seat = (self.seat(committee), committee.clone());
+        hear_followers(listener, seat, move |it| is_the_switch(it, reached)).await;
+        Ok(())
     }
 
     /// Whether a validator or a follower proves the switch.
     async fn hear_witnesses(&self, committee: &Arc<Committee>) -> anyhow::Result<bool> {
-        let api = self.config.api;
-        let listener =
-            TcpListener::bind(api).await.with_context(|| format!("cannot serve HTTP on {api}"))?;
-        let me = seat_in(committee, &KeyFiles::beside(&self.config.key)).map_or(NO_SEAT, |it| it.0);
-        let reached = self.reached.get();
-        let followers =
-            hear_followers(listener, (me, committee.clone()), move |it| is_the_switch(it, reached));
         tokio::select! {
-            () = followers => Ok(true),
+            heard = self.hear_followers(committee) => heard.map(|()| true),
             asked = self.ask_peers(self.listen) => asked,
         }
     }
 
     /// Returns the node's height at the switch, or `None` if it has missed that.
-    async fn run_previous(&self, committee: Arc<Committee>) -> anyhow::Result<Option<u64>> {
+    async fn switch(
+        &self,
+        program: &Path,
+        committee: Arc<Committee>,
+    ) -> anyhow::Result<Option<u64>> {
+        let (known, mut rest) = (RefCell::new(committee), Duration::ZERO);
+        while let Ending::Switch(height) = self.run_previous(program, &known, rest).await? {
+            let committee = known.borrow().clone();
+            let call = RollCall::at(self.listen, &committee, self.seat(&committee)).await?;
+            if call.muster(&Census::new(self.genesis, rand::random())?).await? {
+                return Ok(Some(height));
+            }
+            rest = FIRST_REST.max(2 * rest);
+            tracing::warn!(
+                "too few validators came to the switch, so the previous release goes on. This node \
+                 says in {rest:?} that it is ready again"
+            );
+        }
+        Ok(None)
+    }
+
+    /// It signals only after the `rest`, which follows a failed switch.
+    async fn run_previous(
+        &self,
+        program: &Path,
+        committee: &RefCell<Arc<Committee>>,
+        rest: Duration,
+    ) -> anyhow::Result<Ending> {
         tracing::info!("running the previous release until the network switches");
-        let (mut previous, committee) =
-            (Previous::start()?, tokio::sync::watch::Sender::new(committee));
-        let moved_at = Cell::new(Instant::now());
+        let mut previous = Previous::start(program, self.config)?;
+        // A newcomer's child shows no status at all.
+        let (moved_at, may_hear_strangers) = (Cell::new(Instant::now()), Cell::new(true));
         let watch = async {
             let mut height = 0;
             loop {
                 sleep(LOOKS_APART).await;
-                previous.ensure_running()?;
+                // It refuses a signing record that this release has used with another folder.
+                if let Err(stop) = previous.ensure_running() {
+                    let is_over = self.has_lost_its_quorum(committee).await;
+                    return if is_over { Ok(Ending::LeftBehind) } else { Err(stop) };
+                }
                 let Ok(glance) = self.node.read::<Glance>("/v1/status").await else { continue };
+                may_hear_strangers.set(glance.mismatch.is_some());
+                if height == 0 {
+                    ratchet::note_earlier_release(&self.config.data)?;
+                }
                 if std::mem::replace(&mut height, glance.height) != glance.height {
                     moved_at.set(Instant::now());
                     self.reached.set(height.max(self.reached.get()));
@@ -191,59 +277,62 @@ impl<'a> Upgrade<'a> {
                     && let Ok(HandoverPage { handovers, .. }) = self.node.read(&path).await
                 {
                     Committee::follow_true(&mut known, &handovers)?;
-                    committee.send_replace(known);
+                    committee.replace(known);
                     if handovers.iter().any(|it| is_the_switch(it, height + HEIGHTS_TO_SPARE)) {
-                        return Ok(Some(glance.height));
+                        sleep(LINGER).await;
+                        return Ok(Ending::Switch(glance.height));
                     }
                 }
             }
         };
-        // From a port of its own, so that the child runs on. A newcomer's shows no height at all.
-        let rescue = async {
-            loop {
-                sleep(LOOKS_APART).await;
-                let is_stranded = || moved_at.get().elapsed() > STRANDED_AFTER;
-                if is_stranded()
-                    && self.ask_peers((self.listen.ip(), 0).into()).await.unwrap_or(false)
-                    && is_stranded()
-                {
-                    return Ok(None);
-                }
-            }
-        };
+        let is_stranded = |patience| moved_at.get().elapsed() > patience;
+        // Peers that have upgraded by a plain restart have no switch to prove.
+        let outnumbered = once(
+            || is_stranded(STRANDED_AFTER) && may_hear_strangers.get(),
+            async || self.has_lost_its_quorum(committee).await,
+        );
+        let missed = once(
+            || is_stranded(if rest.is_zero() { STRANDED_AFTER } else { RESTARTED_WITHIN }),
+            async || self.has_a_peer_switched(committee).await.unwrap_or(false),
+        );
         let signal = async {
-            loop {
-                sleep(STEPS_APART).await;
-                let committee = committee.borrow().clone();
-                if let Err(cause) = self.take_next_step(&committee).await {
-                    tracing::debug!("{cause:#}");
-                }
-            }
+            sleep(rest).await;
+            signal::keep_up(&self.node, &self.keys(), committee).await
         };
-        let outcome: anyhow::Result<_> = tokio::select! {
+        tokio::select! {
             outcome = watch => outcome,
-            outcome = rescue => outcome,
+            () = outnumbered => Ok(Ending::LeftBehind),
+            () = missed => Ok(Ending::LeftBehind),
             never = signal => never,
-        };
-        if let Ok(Some(_)) = outcome {
-            sleep(LINGER).await;
         }
-        outcome
     }
 
-    async fn take_next_step(&self, committee: &Committee) -> anyhow::Result<()> {
-        let ((me, secret), page) =
-            (seat_in(committee, &KeyFiles::beside(&self.config.key))?, self.node.motions().await?);
-        let Glance { version, .. } = self.node.read("/v1/status").await?;
-        let step = readiness::next_step(me, &version, &page.coming_rules, &page.motions);
-        let Some(step) = step.filter(|_| page.era == committee.era()) else { return Ok(()) };
-        let done = match step {
-            Step::Propose(_) => "told the network that this validator is ready to switch",
-            Step::Approve(_) => "approved the switch, since enough validators are ready",
-        };
-        step.take((me, &secret), committee.id(), &self.node).await?;
-        tracing::info!("{done}");
-        Ok(())
+    /// So that the child runs on.
+    fn second_port(&self) -> SocketAddr {
+        (self.listen.ip(), 0).into()
+    }
+
+    async fn peers_on_this_release(&self, committee: &Committee) -> anyhow::Result<usize> {
+        let call = RollCall::at(self.second_port(), committee, self.seat(committee)).await?;
+        Ok(call.count_on_this_release(&Census::new(self.genesis, rand::random())?).await?)
+    }
+
+    /// Whether so many run this release that the previous one can never have a quorum again.
+    async fn has_lost_its_quorum(&self, committee: &RefCell<Arc<Committee>>) -> bool {
+        let committee = committee.borrow().clone();
+        let peers = self.peers_on_this_release(&committee).await;
+        peers.is_ok_and(|peers| peers > committee.seats().faulty())
+    }
+
+    /// A switch in the node's own folder may be one to which too few came.
+    async fn has_a_peer_switched(
+        &self,
+        committee: &RefCell<Arc<Committee>>,
+    ) -> anyhow::Result<bool> {
+        let committee = committee.borrow().clone();
+        let is_proved = self.ask_peers(self.second_port()).await?;
+        Ok(is_proved
+            && (!self.read_folder()?.1 || self.peers_on_this_release(&committee).await? > 0))
     }
 
     /// Whether nodes of this release prove the switch. It asks as a newcomer does, and keeps nothing.
@@ -281,29 +370,16 @@ impl<'a> Upgrade<'a> {
             }
         }
     }
-
-    /// For the node of this release. A signal to release 0.4.0 would otherwise stay open for a month.
-    pub fn withdraw_signal(&self) -> impl Future<Output = ()> + use<> {
-        let (node, keys, network) =
-            (self.node.clone(), KeyFiles::beside(&self.config.key), *self.genesis.id());
-        async move {
-            while !withdraw(&node, &keys, &network).await.is_ok_and(|is_gone| is_gone) {
-                sleep(STEPS_APART).await;
-            }
-        }
-    }
 }
 
-/// Returns whether the seat had no signal left.
-async fn withdraw(node: &Client, keys: &KeyFiles, network: &Digest) -> anyhow::Result<bool> {
-    let me = node.status().await?.validator;
-    if !readiness::ready(THIS_RELEASE, &node.motions().await?.motions).contains(&me) {
-        return Ok(true);
+/// Returns once `is_so`, which is asked only while it `is_due`.
+async fn once(is_due: impl Fn() -> bool, is_so: impl AsyncFn() -> bool) {
+    loop {
+        let was_so = is_due() && is_so().await;
+        // A process that was paused has yet to look at its child.
+        sleep(4 * LOOKS_APART).await;
+        if was_so && is_due() {
+            return;
+        }
     }
-    let holder = node.validator(me).await?.holders.pop().map(|holder| holder.signing_key);
-    let Some(secret) = keys.secrets()?.into_iter().find(|it| Some(it.signing_key()) == holder)
-    else {
-        return Ok(true);
-    };
-    Step::Propose(Vec::new()).take((me, &secret), network, node).await.map(|()| false)
 }

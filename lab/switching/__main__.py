@@ -102,7 +102,7 @@ class Drill:
             self.nodes.get(validator, verdict_path(expected[-1]))
             held = [each | {"proof": None} for each in self.nodes.history(validator)]
             demand(held == expected, f"validator {validator} has other verdicts than were served")
-            log = (self.nodes.folder / f"log{validator}").read_text()
+            log = self.nodes.log(validator)
             is_spared = validator >= self.killed or "holding finality back" not in log
             demand(is_spared, f"validator {validator} ran through the switch, and yet held")
             demand("has switched to this release" in log, f"validator {validator} has not switched")

@@ -39,6 +39,7 @@ class Network(Nodes):
         super().__init__(old, folder, count, SHARDS + DISPUTED_SHARDS)
         self.new = new
         self.upgraded: set[int] = set()
+        self.is_old_a_stand_in = "stand-in" in self.run("--version")
         quorum = formats.quorum({"validators": count})
         self.spare = count - quorum
         self.needed = quorum + self.spare // 2
@@ -48,9 +49,16 @@ class Network(Nodes):
         is_new = validator in self.upgraded
         return [self.new, *arguments, "--previous", old] if is_new else [old, *arguments]
 
+    def log(self, validator: int) -> str:
+        return (self.folder / f"log{validator}").read_text()
+
     def reinstall(self, validator: int, is_new: bool = True) -> None:
         if validator in self.processes:
             self.kill(validator)
+        if is_new and self.is_old_a_stand_in and "has switched" not in self.log(validator):
+            # A real predecessor would not have left this release's mark. The stand-in puts it back.
+            for mark in self.folder.glob(f"data{validator}/protocol-*"):
+                mark.rename(mark.with_name(f"hidden-{mark.name}"))
         (self.upgraded.add if is_new else self.upgraded.discard)(validator)
         self.start(validator)
 

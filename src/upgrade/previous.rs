@@ -1,6 +1,6 @@
 //! The previous release's node, as a child of this process.
 
-use crate::{config::Config, exit::Unavailable};
+use crate::{config::Config, exit::Unavailable, files::STANDARD_INPUT};
 use anyhow::Context;
 use clap::ValueEnum;
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
@@ -19,10 +19,10 @@ const STOP_AWAITED_FOR: Duration = Duration::from_secs(2);
 pub struct Previous(Child);
 
 impl Previous {
-    /// Starts this program again with the same arguments, and that goes on in [`become_it`].
-    pub fn start() -> anyhow::Result<Self> {
-        let mut command = Command::new(THIS_PROGRAM);
-        command.args(std::env::args_os().skip(1)).arg(format!("--child-of={}", std::process::id()));
+    /// Starts this program again, and that goes on in [`become_it`].
+    pub fn start(program: &Path, config: &Config) -> anyhow::Result<Self> {
+        let mut command = node_command(THIS_PROGRAM.as_ref(), config, |_| true);
+        command.arg("--previous").arg(program).arg(format!("--child-of={}", std::process::id()));
         Ok(Self(command.spawn().context("cannot start the previous release")?))
     }
 
@@ -50,12 +50,22 @@ impl Drop for Previous {
     }
 }
 
-/// This release in the previous one's place would take the files over for good, long before the switch.
-pub fn check(program: &Path) -> anyhow::Result<()> {
-    let version_of = |program: &Path| {
-        let shown = Command::new(program).arg("--version").output();
-        shown.map(|it| it.stdout).with_context(|| format!("cannot run {}", program.display()))
-    };
+fn output_of(program: &Path, arguments: &[&str]) -> anyhow::Result<String> {
+    let shown = Command::new(program).args(arguments).output();
+    let shown = shown.with_context(|| format!("cannot run {}", program.display()))?;
+    Ok(String::from_utf8_lossy(&shown.stdout).into())
+}
+
+pub fn check(program: &Path, config: &Config) -> anyhow::Result<()> {
+    for (flag, path) in [("--key", &config.key), ("--genesis", &config.genesis)] {
+        let is_piped = path == STANDARD_INPUT || path.metadata().is_ok_and(|it| !it.is_file());
+        anyhow::ensure!(
+            !is_piped,
+            "with --previous both programs read {flag}, so it must be a file"
+        );
+    }
+    // This release in the previous one's place would take the files over for good, long before the switch.
+    let version_of = |program: &Path| output_of(program, &["--version"]);
     anyhow::ensure!(
         version_of(program)? != version_of(THIS_PROGRAM.as_ref())?,
         "{} is of this release, and --previous needs the program that the network runs now",
@@ -71,7 +81,15 @@ pub fn become_it(program: &Path, config: &Config, parent: i32) -> anyhow::Error 
     {
         return anyhow::anyhow!("the node that started this process has gone");
     }
-    // Not the configuration file, which may have keys that the previous release refuses.
+    // Release 0.4.0 lacks some flags.
+    let knows =
+        |flag: &str| output_of(program, &["node", "--help"]).is_ok_and(|it| it.contains(flag));
+    let failure = node_command(program, config, knows).exec();
+    anyhow::Error::from(failure).context(format!("cannot run {}", program.display()))
+}
+
+/// It names no configuration file, which may be a pipe, or have keys that the program refuses.
+fn node_command(program: &Path, config: &Config, knows: impl Fn(&str) -> bool) -> Command {
     let mut command = Command::new(program);
     command.arg("node").arg("--key").arg(&config.key).arg("--genesis").arg(&config.genesis);
     command.arg("--data").arg(&config.data);
@@ -83,5 +101,9 @@ pub fn become_it(program: &Path, config: &Config, parent: i32) -> anyhow::Error 
     command.args(["--log-format", format.get_name(), "--log-level", config.log_level.as_str()]);
     command.args(config.listen.map(|listen| format!("--listen={listen}")));
     command.args(config.join.then_some("--join"));
-    anyhow::Error::from(command.exec()).context(format!("cannot run {}", program.display()))
+    command.args((config.adopt && knows("--adopt")).then_some("--adopt"));
+    if let Some(roster) = config.roster.as_ref().filter(|_| knows("--roster")) {
+        command.arg("--roster").arg(roster);
+    }
+    command
 }

@@ -3,7 +3,7 @@
 //!
 //! The mark is the name of an empty file, so no crash or damage can make it name another release.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::Release;
 use std::{fs::File, path::Path};
@@ -18,10 +18,13 @@ fn marked_by(name: &str) -> Option<Release> {
 }
 
 /// Whoever opens the folder reports why it cannot be read.
-pub fn check(folder: &Path) -> anyhow::Result<()> {
+fn latest_in(folder: &Path) -> Option<Release> {
     let files = folder.read_dir().into_iter().flatten().flatten();
-    let latest = files.filter_map(|file| marked_by(file.file_name().to_str()?)).max();
-    if let Some(later) = latest.filter(|&latest| latest > THIS_RELEASE) {
+    files.filter_map(|file| marked_by(file.file_name().to_str()?)).max()
+}
+
+pub fn check(folder: &Path) -> anyhow::Result<()> {
+    if let Some(later) = latest_in(folder).filter(|&latest| latest > THIS_RELEASE) {
         bail!(
             "a later release has used {}, as its file `{}` shows, so nothing was changed. There is \
              no going back: run that release",
@@ -36,10 +39,31 @@ pub fn has_advanced(folder: &Path) -> bool {
     folder.join(mark_of(THIS_RELEASE)).exists()
 }
 
+/// For a command that would write the signing record in a form that earlier releases refuse.
+pub fn check_taken_over(folder: &Path) -> anyhow::Result<()> {
+    ensure!(
+        latest_in(folder).is_none_or(|latest| latest >= THIS_RELEASE),
+        "{} is still the previous release's, which could not read what this command writes, so \
+         nothing was changed. Until the network has switched, use that release's program for it. \
+         After that, first start this release's node once",
+        folder.display()
+    );
+    Ok(())
+}
+
+/// For releases before 0.5.0, which leave no mark of their own.
+pub fn note_earlier_release(folder: &Path) -> anyhow::Result<()> {
+    mark(folder, latest_in(folder).unwrap_or(Release { protocol: 0, messages: 0 }))
+}
+
 /// Call it before this release signs anything.
 pub fn advance(folder: &Path) -> anyhow::Result<()> {
-    let mark = folder.join(mark_of(THIS_RELEASE));
-    if has_advanced(folder) {
+    mark(folder, THIS_RELEASE)
+}
+
+fn mark(folder: &Path, release: Release) -> anyhow::Result<()> {
+    let mark = folder.join(mark_of(release));
+    if mark.exists() {
         return Ok(());
     }
     let made = File::create(&mark).and_then(|_| File::open(folder)?.sync_all());

@@ -79,8 +79,14 @@ impl Homes {
     /// That release only leaves a file to show that it ran.
     fn start_with_previous(&mut self, node: usize) {
         self.shell(
-            r"printf '#!/bin/sh -e\n[ $1 = node ]\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
+            r"printf '#!/bin/sh -e\n[ $2 = --key ]\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
         );
+        self.start_on_earlier_files(node);
+    }
+
+    /// Without its mark, a folder looks as if an earlier release had made all of it.
+    fn start_on_earlier_files(&mut self, node: usize) {
+        self.shell(&format!("rm -f {node}/data/protocol-*"));
         self.start_with(node, &["--previous", "./previous"]);
     }
 
@@ -174,8 +180,6 @@ async fn no_node_follows_a_switch_that_the_previous_release_has_long_outlived() 
     let later = homes.client(1).status().await.unwrap().height + SNAPSHOT_HEIGHTS + 8;
     homes.until(1, async |api| Some(api.status().await.ok()?.height > later)).await;
     homes.kill(1);
-    // The folder then looks as if an earlier release had made all of it.
-    homes.shell("rm 1/data/protocol-*");
     homes.start_with_previous(1);
     assert!(homes.runs_previous(1).await);
 }
@@ -186,10 +190,12 @@ async fn a_node_that_wakes_just_before_a_switch_lapses_lets_it_pass() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     homes.kill(1);
-    let stand_in = format!("#!/bin/sh\necho $PPID > parent\ntouch ran\nexec '{LATTICE}' \"$@\"\n");
+    let stand_in = format!(
+        "#!/bin/sh -e\n[ $2 = --key ]\necho $PPID > parent\ntouch ran\nexec '{LATTICE}' \"$@\"\n"
+    );
     homes.folder.write("stand-in", stand_in);
     homes.shell("install stand-in previous");
-    homes.start_with(1, &["--previous", "./previous"]);
+    homes.start_on_earlier_files(1);
     assert!(homes.runs_previous(1).await);
     homes.shell("kill -STOP $(cat parent)");
     homes.agree_without_1().await;
@@ -223,6 +229,29 @@ fn a_previous_program_that_is_missing_or_of_this_release_is_refused_at_once() {
         homes.folder.says(&format!("node {} --previous {program}", homes.flags(0)), 2, cause);
     }
     assert!(!homes.folder.path("0/data").exists());
+}
+
+#[test]
+fn the_previous_program_gets_all_settings_even_from_a_pipe() {
+    let homes = Homes::new();
+    let previous = r#"case "$*" in *--help) echo --roster;; node*) echo "$@" > given;; esac"#;
+    homes.folder.write("script", format!("#!/bin/sh\n{previous}\n"));
+    homes
+        .folder
+        .write("settings", "data = 'far'\nroster = 'elected'\nprevious = 'old'\nadopt = true");
+    let node = format!("'{LATTICE}' node --key 0/v.key --api {} --config -", homes.address(0));
+    homes.shell(&format!("install script old; cat settings | {node} 2> log || test $? = 3"));
+    let given = homes.folder.read("given");
+    assert!(given.contains("--data far") && given.contains("--roster elected"), "{given}");
+    assert!(!given.contains("--adopt"), "it got a flag that it does not know");
+}
+
+#[test]
+fn a_socket_that_is_not_there_yet_is_no_bad_input_but_a_piped_genesis_is() {
+    let homes = Homes::new();
+    let node = format!("node {} --previous /bin/true", homes.flags(0));
+    homes.folder.says(&format!("{node} --listen 192.0.2.1:7600"), 3, "cannot listen on UDP");
+    homes.folder.says(&format!("{node} --genesis -"), 2, "both programs read --genesis");
 }
 
 #[tokio::test]

@@ -20,6 +20,12 @@ impl Mismatch {
         datagram
     }
 
+    /// Takes any bytes. The seat whose [`Self::question`] they are, in this release and network.
+    pub fn questioner(datagram: &[u8], network: &Digest) -> Option<ValidatorId> {
+        let seat = Origin::read(datagram)?.sender;
+        (datagram == Self::question(network, seat)).then_some(seat)
+    }
+
     /// Takes any bytes. `None` unless they are from another release in this network.
     pub fn of_release(datagram: &[u8], network: &Digest, me: ValidatorId) -> Option<Self> {
         let (theirs, ours) = (Origin::read(datagram)?, Origin::new(network, me));

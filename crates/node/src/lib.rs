@@ -9,6 +9,7 @@ mod body;
 mod budget;
 mod canvass;
 mod catch_up;
+mod census;
 mod chain;
 mod courier;
 mod error;
@@ -39,6 +40,7 @@ mod wait;
 mod waiting_blocks;
 
 pub use body::{body_bytes, entries_in};
+pub use census::Census;
 pub use chain::replay;
 pub use error::NodeError;
 pub use fork::{Fork, Rival};

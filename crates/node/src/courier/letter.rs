@@ -37,6 +37,13 @@ pub struct Letter {
     pub content: Content,
 }
 
+impl Letter {
+    /// Whatever its seal is.
+    pub fn unchecked(datagram: &[u8]) -> Option<Self> {
+        postcard::from_bytes(datagram.strip_prefix(&MARK)?.get(size_of::<Seal>()..)?).ok()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Content {
     Call(Call),

@@ -1,0 +1,158 @@
+"""Upgrades of four nodes that go wrong: python -m lab.switching.mishaps OLD NEW FOLDER."""
+
+import argparse
+import itertools
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lab.drills.network import PROMISED_S, demand
+from lab.nodes import BrokenError, eventually
+from lab.switching.network import Network
+
+SEATS = range(4)
+WATCHED_HEIGHTS = 100
+"""A motion that passes has its handover within 80."""
+
+
+class Scene(Network):
+    def __init__(self, old: str, new: str, folder: Path) -> None:
+        folder.mkdir()
+        super().__init__(old, new, folder, len(SEATS))
+        self.plain: set[int] = set()
+        self.numbers, self.longest_s = itertools.count(), 0.0
+
+    def node_command(self, validator: int) -> list[str]:
+        if validator in self.plain:
+            return [self.new, "node", *self.flags(validator).split()]
+        return super().node_command(validator)
+
+    def restart_without_flag(self, validator: int) -> None:
+        self.plain.add(validator)
+        self.reinstall(validator)
+        self.plain.remove(validator)
+
+    def make_ready(self, *validators: int) -> None:
+        for validator in validators:
+            self.reinstall(validator)
+            self.await_line(validator, "ready to switch")
+
+    def await_line(self, validator: int, line: str) -> None:
+        eventually(f"{validator} to log {line!r}", lambda: line in self.log(validator) or None)
+
+    def await_passing(self) -> None:
+        eventually("the switch to pass", lambda: self.switches_within(WATCHED_HEIGHTS) or None)
+
+    def decide_in_time(self) -> None:
+        self.longest_s = max(self.longest_s, self.decide(next(self.numbers)).wait_s)
+        demand(self.longest_s <= PROMISED_S, f"a block waited for {self.longest_s:.1f} s")
+
+    def keep_deciding(self) -> None:
+        end = self.get(1, "/v1/status")["height"] + WATCHED_HEIGHTS
+        while self.get(1, "/v1/status")["height"] < end:
+            self.decide_in_time()
+
+    def await_switch(self, *validators: int) -> None:
+        for validator in validators:
+            self.await_line(validator, "has switched to this release")
+        self.decide_in_time()
+
+
+def a_ready_node_dies_before_the_last_is_ready(scene: Scene) -> None:
+    scene.make_ready(0, 1)
+    scene.kill(0)
+    scene.make_ready(2)
+    scene.keep_deciding()
+    demand(scene.get(1, "/v1/status")["era"] == 0, "a dead node's signal completed the switch")
+    scene.start(0)
+    scene.await_switch(0, 1, 2)
+
+
+def a_ready_node_dies_after_the_switch_has_passed(scene: Scene) -> None:
+    scene.make_ready(0, 1, 2)
+    scene.await_passing()
+    scene.kill(0)
+    scene.keep_deciding()
+    scene.await_line(1, "too few validators came")
+    scene.keep_deciding()
+    scene.start(0)
+    scene.await_switch(0, 1, 2)
+
+
+def an_operator_goes_back_after_the_switch_has_passed(scene: Scene) -> None:
+    scene.make_ready(0, 1, 2)
+    scene.await_passing()
+    scene.reinstall(0, is_new=False)
+    scene.keep_deciding()
+    scene.await_line(1, "too few validators came")
+
+
+def half_use_the_flag_and_half_do_not(scene: Scene) -> None:
+    scene.make_ready(0, 1)
+    scene.restart_without_flag(1)
+    scene.restart_without_flag(2)
+    scene.reinstall(3)
+    scene.await_switch(0, 3)
+    eventually("the signals to go", lambda: not scene.get(1, "/v1/motions")["motions"] or None)
+    scene.reinstall(0)
+    scene.get(0, "/health")
+
+
+def the_new_program_leaves_the_way_back_open(scene: Scene) -> None:
+    scene.restart_without_flag(0)
+    scene.get(0, "/live")
+    time.sleep(5)
+    scene.kill(0)
+    for command in ("trust", "reset --forget-history"):
+        arguments = [scene.new, *f"{command} {scene.flags(0)}".split()]
+        done = subprocess.run(arguments, cwd=scene.folder, capture_output=True, check=False)
+        demand(b"still the previous release's" in done.stderr, f"`{command}` was not refused")
+    scene.reinstall(0, is_new=False)
+    scene.get(0, "/health")
+
+
+STORIES = [
+    a_ready_node_dies_before_the_last_is_ready,
+    a_ready_node_dies_after_the_switch_has_passed,
+    an_operator_goes_back_after_the_switch_has_passed,
+    half_use_the_flag_and_half_do_not,
+    the_new_program_leaves_the_way_back_open,
+]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m lab.switching.mishaps", description=__doc__)
+    parser.add_argument("old", type=Path, help="the lattice program of release 0.5.0")
+    parser.add_argument("new", type=Path, help="today's")
+    parser.add_argument("folder", type=Path, help="an empty folder")
+    arguments = parser.parse_args()
+    old, new = str(arguments.old.resolve()), str(arguments.new.resolve())
+
+    def ends_well(story: Callable[[Scene], None]) -> bool:
+        scene = Scene(old, new, arguments.folder / story.__name__)
+        try:
+            for validator in SEATS:
+                scene.start(validator)
+            for validator in SEATS:
+                scene.get(validator, "/health")
+            scene.decide_in_time()
+            story(scene)
+        except BrokenError as broken:
+            print(f"{story.__name__}: broken: {broken}", flush=True)
+            return False
+        finally:
+            for validator in list(scene.processes):
+                scene.kill(validator)
+        print(f"{story.__name__}: the longest wait was {scene.longest_s:.1f} s", flush=True)
+        return True
+
+    with ThreadPoolExecutor(len(STORIES)) as pool:
+        outcomes = list(pool.map(ends_well, STORIES))
+    return 0 if all(outcomes) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
