@@ -46,8 +46,16 @@ impl Network {
     /// Three find it far too long to vouch for.
     async fn refuse(&self, slot: u32) -> BlockRef {
         let block = self.open(slot).await;
-        // Leaders log the votes against a young block by turns, so one that is not needed can be late.
-        join_all((0..3).map(|id| self.settle(id, block, reading(Finding::Valid, 1450)))).await;
+        // Leaders hear its backers first (W8), which outlasts a request. Two clients in turn leave no
+        // moment without one, in which the block could end and so make the next late.
+        let count = async |id| {
+            let after = async |seconds| {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                self.settle(id, block, reading(Finding::Valid, 1450)).await
+            };
+            assert_ne!(join_all([0, 1].map(after)).await, [Outcome::Late; 2]);
+        };
+        join_all((0..3).map(count)).await;
         let reason = self.verdict(0, block).await.verdict.reason;
         assert_eq!(reason, Some(lattice_protocol::Reason::Refused));
         block
@@ -91,15 +99,23 @@ async fn a_node_without_a_current_state_shows_no_stakes() {
 async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
     let network = Network::ready().await;
     eventually(async || network.html("/").await.contains("status good").then_some(())).await;
-    join_all((0..OWN_PLACES as u32 - 2).map(|slot| network.refuse(slot))).await;
+    // Leaders admit only what the lanes have room for, so the last may get 503 at first.
+    let admit = async |slot| {
+        let body = serde_json::to_vec(&network.block(0, slot, 1)).unwrap();
+        let status = async || network.ask("POST", "/v1/blocks", body.clone()).await.0;
+        eventually(async || (status().await == 200).then_some(())).await;
+    };
+    join_all((0..OWN_PLACES as u32).map(admit)).await;
+    let warnings = async || network.client(0).status().await.unwrap().warnings.join("\n");
+    eventually(async || (!warnings().await.contains("new blocks get 503")).then_some(())).await;
+    join_all((0..OWN_PLACES as u32).map(|slot| network.refuse(slot))).await;
     let more = (8..60).map(|slot| network.block(0, slot, 1));
     let bodies = more.map(|block| serde_json::to_vec(&block).unwrap());
     let answers = join_all(bodies.map(|body| network.ask("POST", "/v1/blocks", body))).await;
     assert!(answers.iter().any(|(status, _)| *status == 503), "{answers:?}");
     let html = network.html("/blocks").await;
     assert_says(&html, &["Shard 0 is held for bad blocks"], &["add lanes", "status good"]);
-    let warnings = network.client(0).status().await.unwrap().warnings.join("\n");
-    assert_says(&warnings, &["shard 0 is held for bad blocks"], &["add lanes"]);
+    assert_says(&warnings().await, &["shard 0 is held for bad blocks"], &["add lanes"]);
     let shards = network.client(0).shards().await.unwrap().shards;
     assert!(shards.iter().all(|it| it.state.unwrap().held == (it.shard == 0)), "{shards:?}");
 }

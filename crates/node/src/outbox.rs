@@ -90,11 +90,15 @@ impl Outbox {
         // A held objection counts at the class, in a height that need not hold it.
         let reports = effects.counted.iter().map(|(block, it)| Entry::Report(it.report(*block)));
         for entry in taken.filter(|entry| !matches!(entry, Entry::Report(_))).chain(reports) {
-            let waits = |pending: &&mut Pending| {
-                pending.reply.is_some() && pending.sent.is_some() && pending.entry == entry
-            };
-            if let Some(reply) = self.pending.iter_mut().find(waits).and_then(|p| p.reply.take()) {
-                _ = reply.send(Admissibility::Admissible);
+            let mut is_told = false;
+            for pending in self.pending.iter_mut().filter(|pending| pending.entry == entry) {
+                let Some(reply) = pending.reply.take() else { continue };
+                if is_told || pending.sent.is_none() {
+                    _ = reply.send(Admissibility::Repeat);
+                } else {
+                    // A request that has timed out leaves the word to its client's next.
+                    is_told = reply.send(Admissibility::Admissible).is_ok();
+                }
             }
         }
     }
