@@ -1,6 +1,6 @@
 use crate::{
     config::{Config, Sources},
-    data_folder::recognise,
+    data_folder::{inspect, recognise},
     genesis,
     keyring::KeyFiles,
     signing_record,
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (_, me) = recognise(&config, &genesis, &secrets, &path)?;
     let outcome = match SigningFile::signer(&path)? {
         Some((history, _)) if history != *genesis.history() => Err(Incomplete::Blank),
-        _ => trust_record(Arc::new(record), &genesis, me)?,
+        _ => trust_record(Arc::new(record), inspect(&config, &genesis)?.0, &genesis, me)?,
     };
     let path = path.display();
     outcome.map_err(|why| {

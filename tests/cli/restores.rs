@@ -176,6 +176,7 @@ async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
     homes.decide(2).await;
     (0..3).for_each(|node| homes.kill(node));
     homes.shell("cp old/*.signed 0; ln -f old/*.signed.* 0; rm 1/*.signed*");
+    homes.folder.says(&format!("trust {}", homes.flags(0)), 2, "a later vote");
     homes.folder.run(&format!("reset --forget-history {}", homes.flags(2)), 0);
     for node in 0..3 {
         homes.start(node);

@@ -2,7 +2,7 @@
 //! signing record has all its votes. Files can only show such a statement to be false.
 
 use super::claims::{self, begin_log, reset, trust};
-use crate::{NodeError, has_batch_past_anchor, record::Record};
+use crate::{NodeError, has_batch_past_anchor, histories::certificates_in, record::Record};
 use lattice_ordering::{Claim, SigningRecord};
 use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
 use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore, StoreError};
@@ -96,6 +96,7 @@ fn free_if_unused(
 /// [`trust`], unless the record is known to lack votes.
 pub fn trust_record(
     signing: Arc<dyn SigningDisk>,
+    folder: Arc<dyn Disk>,
     genesis: &Committee,
     me: ValidatorId,
 ) -> Result<Result<(), Incomplete>, NodeError> {
@@ -104,6 +105,22 @@ pub fn trust_record(
     match claim {
         Claim::RolledBack => Ok(Err(Incomplete::RolledBack)),
         Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
+        // An early release kept votes in its journal, which the node adds to such a record.
+        _ if claim != Claim::Inherited && has_later_vote(folder, genesis, me, &record) => {
+            Ok(Err(Incomplete::RolledBack))
+        }
         _ => trust(signing, genesis.history(), me).map(Ok),
     }
+}
+
+/// The node finds the same at its start, but may not have run since. A damaged folder shows nothing.
+fn has_later_vote(
+    folder: Arc<dyn Disk>,
+    genesis: &Committee,
+    me: ValidatorId,
+    record: &SigningRecord,
+) -> bool {
+    let covered = record.voted.max(record.locked_view()).max(genesis.anchored_view());
+    let certificates = certificates_in(genesis, folder).unwrap_or_default();
+    certificates.iter().any(|it| it.ballot.view > covered && it.certificate.signers.contains(me))
 }
