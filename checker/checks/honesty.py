@@ -27,12 +27,22 @@ def check(history: History, findings: Findings) -> None:
                     f"validator {report['validator']} is slashed on {formats.place(verdict)}, a "
                     f"{block['truth']} block: {report['finding']}, {report['estimate_us']} us",
                 )
+                _check_guard(history, block, report, findings)
     for seen in history.first_seen.values():
         is_open = history.eras.was_open(seen.verdict["shard"], seen.verdict["logged_us"])
         flaw = f"{formats.place(seen.verdict)} was logged while its shard was not open"
         findings.expect("open-shard", is_open, flaw)
     _check_losses(history, findings)
     _check_stakes(history, findings)
+
+
+def _check_guard(history: History, block: Json, report: Json, findings: Findings) -> None:
+    """A lane that has lost its guard would otherwise show only once it is slashed."""
+    validator = report["validator"]
+    may_lie = any(it.is_dishonest() and validator in it.members for it in history.faults)
+    if history.genesis["version"] >= 5 and not may_lie:
+        flaw = f"honest validator {validator} has signed a plain report on {formats.place(block)}"
+        findings.expect("honest-spared", formats.is_guarded(report), flaw)
 
 
 def _check_losses(history: History, findings: Findings) -> None:

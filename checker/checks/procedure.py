@@ -109,10 +109,14 @@ def _check_admission(
         )
 
 
+def _against(rules: Json, votes: list[Json]) -> int:
+    near_us = _near_limit_us(rules)
+    return sum(each["finding"] != "valid" or each["estimate_us"] > near_us for each in votes)
+
+
 def _may_look_bad(rules: Json, reports: list[Json]) -> bool:
     """What D2 of protocol 4 needs at the least to cut a window short, in any order."""
-    near_us = _near_limit_us(rules)
-    against = sum(each["finding"] != "valid" or each["estimate_us"] > near_us for each in reports)
+    against = _against(rules, reports)
     sample = min((rules["backers"] + rules["checkers"]) * 17 // 16, rules["validators"])
     return bool(against >= min(REJECTING_MARGIN, rules["validators"] // 3 + 1, sample // 2 + 1))
 
@@ -122,7 +126,9 @@ def _may_be_hopeless(history: History, verdict: Json, votes: list[Json]) -> bool
     rules, place = history.eras.rules_of(verdict), formats.place(verdict)
     faulty = rules["validators"] - formats.quorum(rules)
     guarded = {each["finding"] for each in verdict["reports"] if formats.is_guarded(each)}
-    is_bad = "valid" not in guarded if guarded else _may_look_bad(rules, votes)
+    # However small the sample, a bad class takes the rejecting margin or a third (N2).
+    is_opposed = _against(rules, votes) >= min(REJECTING_MARGIN, faulty)
+    is_bad = "valid" not in guarded if guarded else is_opposed and _may_look_bad(rules, votes)
     overrun_us = rules["overrun_us"]
     abstaining = sum(
         each["finding"] != "valid" or each["estimate_us"] > overrun_us for each in votes
@@ -138,7 +144,7 @@ def _may_be_cut(history: History, verdict: Json, votes: list[Json]) -> bool:
     first = history.genesis["version"]
     return bool(
         first < 4
-        or (first == 4 and _may_look_bad(history.eras.rules_of(verdict), votes))
+        or (first == 4 and _may_look_bad(history.eras.rules_of(verdict), verdict["reports"]))
         or ((first >= 5 or history.readings) and _may_be_hopeless(history, verdict, votes))
     )
 

@@ -1,7 +1,7 @@
 import unittest
 from itertools import product
 
-from checker.checks import procedure
+from checker.checks import honesty, procedure
 from checker.checks.findings import CHECKS, Findings
 from checker.checks.history import History
 from checker.checks.suite import check_record
@@ -70,6 +70,27 @@ class Checks(unittest.TestCase):
             reports = [evidence("checker", report(1, finding, guarded=True))]
             history.verdicts = {(0, 2): verdicts()[2] | cut | {"reports": reports}}
             procedure.check(history, findings)
+            self.assertEqual(findings.broken(), broken)
+
+    def test_a_few_false_readings_excuse_no_short_window(self) -> None:
+        cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": 55_000_000}
+        for version, (liars, broken) in product((4, 5), ((2, ["window"]), (4, []))):
+            sample, findings = Sample(), Findings()
+            sample.setup.genesis["rules"]["validators"] = 12
+            sample.setup.genesis["validators"] *= 3
+            history = History(sample.record(), [])
+            history.genesis = history.genesis | {"version": version}
+            history.readings = [vote(by, 1, "invalid") | {"slot": 2} for by in range(1, liars + 1)]
+            history.verdicts = {(0, 2): verdicts()[2] | cut}
+            procedure.check(history, findings)
+            with self.subTest(version=version, liars=liars):
+                self.assertEqual(findings.broken(), broken)
+
+    def test_from_protocol_5_an_honest_report_is_guarded(self) -> None:
+        for version, broken in ((4, []), (5, ["honest-spared"])):
+            history, findings = History(Sample().record(), []), Findings()
+            history.genesis = history.genesis | {"version": version}
+            honesty.check(history, findings)
             self.assertEqual(findings.broken(), broken)
 
     def test_votes_accept_a_block_by_their_margin_or_in_a_tie(self) -> None:

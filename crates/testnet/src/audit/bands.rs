@@ -1,7 +1,7 @@
 //! What P6 rests on: a verdict's guarded reports lie in one band, so that none can refute another.
 //! This shows a broken guard long before it costs anyone a stake.
 
-use super::{about, slashing::estimate_range};
+use super::{about, is_lie, slashing::estimate_range};
 use crate::records::Records;
 use lattice_protocol::{Evidence, Finding, Rules, Verdict};
 
@@ -32,4 +32,21 @@ pub fn strays(records: &Records) -> Vec<String> {
         Some(about(verdict.shard, verdict.slot, flaw(&records.rules_of(verdict), verdict)?))
     };
     records.verdicts.iter().filter_map(breach).collect()
+}
+
+/// A lane that has lost its guard would otherwise show only once it is slashed.
+pub fn unguarded(records: &Records) -> Vec<String> {
+    let (plan, mut breaches) = (&records.plan, Vec::new());
+    if records.served.as_ref().is_some_and(|served| served.genesis.version < 5) {
+        return breaches;
+    }
+    for (block, verdict) in records.planned_verdicts() {
+        let spared = verdict.reports.iter().filter(|it| !verdict.slashed.contains(&it.validator));
+        let plain = spared.filter(|it| !is_guarded(it) && !is_lie(plan, block, it));
+        breaches.extend(plain.map(|report| {
+            let what = format!("honest {} has signed a plain report", report.validator);
+            about(verdict.shard, verdict.slot, what)
+        }));
+    }
+    breaches
 }

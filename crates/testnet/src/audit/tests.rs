@@ -475,6 +475,14 @@ fn p6_guarded_reports_lie_in_one_band_even_if_none_is_slashed() {
 }
 
 #[test]
+fn p6_an_honest_report_has_its_guard_even_if_it_is_not_slashed() {
+    let mut records = SMALL.clone();
+    let reports = &mut dispute(&mut records, Truth::Good).reports;
+    reports.iter_mut().find(|it| it.reading().is_guarded()).unwrap().probe_ns &= u32::MAX >> 1;
+    assert_eq!(Audit::of(&records).breach_count(P6), 1);
+}
+
+#[test]
 fn p6_covers_blocks_from_outside_the_scenario() {
     let mut records = SMALL.clone();
     dispute(&mut records, Truth::Good).slot = 1_000_000;
