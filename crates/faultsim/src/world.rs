@@ -84,6 +84,8 @@ pub struct Summary {
     /// One for each hold, and one more whenever a draft was dropped.
     pub bases_of_drafts: u64,
     pub longest_term_ms: u64,
+    /// The most log time that one height counted.
+    pub longest_step_ms: u64,
     /// The most heights that one finalization made final.
     pub longest_leap: u64,
     /// While P5 applied.
@@ -242,6 +244,7 @@ impl<'a> World<'a> {
             bases_of_drafts: self.conduct.bases_of_drafts.len() as u64,
             liars_shunned: self.conduct.liars_shunned,
             longest_term_ms: self.history.longest_term_us() / 1000,
+            longest_step_ms: self.history.longest_step_us() / 1000,
             longest_leap: self.history.longest_leap(),
             ..self.summary
         })
@@ -460,6 +463,9 @@ impl<'a> World<'a> {
         }
         for deed in step.deeds {
             tracing::debug!(?deed);
+            if let Deed::Voted(ballot) = deed {
+                self.history.voted_at.entry(ballot.header).or_insert(now);
+            }
             // Past the limit, two histories share an id, and each one's tickets look forged in the other.
             let branch = |it: usize| self.machines[it].keys.branch;
             let shuns_rival =

@@ -7,7 +7,8 @@ use lattice_ledger::OpenBlock;
 use lattice_node::{Applied, Handle};
 use lattice_ordering::TERM_VIEWS;
 use lattice_protocol::{
-    BlockRef, Evidence, Finality, Header, SNAPSHOT_HEIGHTS, ValidatorId, Verdict, era_of, merkle,
+    BlockRef, Digest, Evidence, Finality, Header, SNAPSHOT_HEIGHTS, ValidatorId, Verdict, era_of,
+    merkle,
 };
 use lattice_store::StoreError;
 use std::{
@@ -19,11 +20,17 @@ const MAX_STEP_US: u64 = 10_000_000;
 /// The most that an outage may take from a dispute's window, where nothing else is slow: 3 s, and
 /// the allowance for brisk links and a failed term or two.
 const OUTAGE_STEP_US: u64 = 3_500_000;
+/// The most that any other step may make up of what earlier ones left out.
+const CATCH_UP_US: u64 = 900_000;
+/// From a batch's making to its first vote, where nothing is slow.
+const FIRST_VOTE: Millis = 50;
 
 pub struct History {
     pub eras: Eras,
     /// Whether another history has its id, so that nodes may hold evidence of a fork.
     pub is_contested: bool,
+    /// When each header got its first vote.
+    pub voted_at: BTreeMap<Digest, Millis>,
     headers: BTreeMap<u64, Header>,
     /// When the highest of them was first shown.
     pub grew_at: Millis,
@@ -76,8 +83,19 @@ impl History {
     pub fn new(keys: &Keys) -> Self {
         let eras = Eras::new(keys.committee.clone());
         let (headers, grew_at, verdicts, decided, accepted, counted, checked) = <_>::default();
-        let is_contested = false;
-        Self { eras, is_contested, headers, grew_at, verdicts, decided, accepted, counted, checked }
+        let (is_contested, voted_at) = <_>::default();
+        Self {
+            eras,
+            is_contested,
+            voted_at,
+            headers,
+            grew_at,
+            verdicts,
+            decided,
+            accepted,
+            counted,
+            checked,
+        }
     }
 
     /// One that is the same as `old` up to `anchor`, and no further.
@@ -124,11 +142,33 @@ impl History {
         terms.map(|term| term[term.len() - 1].time_us - term[0].time_us).max().unwrap_or(0)
     }
 
-    pub fn check_outage_was_forgiven(&self) -> Result<()> {
-        let times = self.headers.values().map(|header| (header.height, header.time_us));
-        let mut steps = times.clone().zip(times.skip(1)).filter(|(a, b)| a.0 + 1 == b.0);
-        let long = steps.find(|(parent, child)| child.1 - parent.1 > OUTAGE_STEP_US);
-        ensure!(long.is_none(), "log time: an outage counted from and to {long:?}");
+    fn steps(&self) -> impl Iterator<Item = (&Header, &Header)> {
+        let pairs = self.headers.values().zip(self.headers.values().skip(1));
+        pairs.filter(|(parent, child)| parent.height + 1 == child.height)
+    }
+
+    pub fn longest_step_us(&self) -> u64 {
+        self.steps().map(|(parent, child)| child.time_us - parent.time_us).max().unwrap_or(0)
+    }
+
+    /// The outage is forgiven, and no other step counts much more than really passed.
+    pub fn check_log_time(&self, outage_end: Millis) -> Result<()> {
+        let voted_at = |it: &Header| {
+            self.voted_at.get(&it.digest()).with_context(|| format!("log time: no vote for {it:?}"))
+        };
+        for (parent, child) in self.steps() {
+            let (from, to) = (*voted_at(parent)?, *voted_at(child)?);
+            let most_us = match from <= outage_end + FIRST_VOTE && outage_end <= to {
+                true => OUTAGE_STEP_US,
+                // Clocks are up to a hundredth off.
+                false => (to + FIRST_VOTE - from) * 1010 + CATCH_UP_US,
+            };
+            let (step_us, height) = (child.time_us - parent.time_us, child.height);
+            ensure!(
+                step_us <= most_us,
+                "log time: height {height} counts {step_us} µs from {from} to {to} ms"
+            );
+        }
         Ok(())
     }
 

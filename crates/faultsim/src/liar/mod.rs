@@ -71,6 +71,10 @@ pub enum Trick {
     /// Keeps its notarizations to itself, and shows one late in a hold, so that the draft is dropped.
     /// It also takes back its word then, and turns its notarize votes into draft votes.
     Spoil,
+    /// Neither leads nor votes, and shows its answers only to the canvass of validator 0. A forger
+    /// whom all the others shun comes to the same. It is not drawn at random.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a written plan plays it"))]
+    Whisper,
 }
 
 impl Trick {
@@ -175,7 +179,7 @@ impl Liar {
     }
 
     fn play(&mut self, trick: Trick, to: Vec<ValidatorId>, message: Message) -> Sends {
-        use ordering::Message::{Answer, Certified, Piece, Proposal, Ticket};
+        use ordering::Message::{Answer, Certified, Piece, Proposal, Ticket, Vote};
         let is_piece = matches!(message, Message::Ordering(Piece(_)));
         let trick = if is_piece { trick.with_pieces() } else { trick };
         let message = match (trick, message) {
@@ -203,6 +207,15 @@ impl Liar {
             }
             (Trick::Garble, message) if self.rng.random_bool(0.05) => self.garble(message),
             (Trick::NeverFinalize, message) if is_finalize_vote(&message) => return Vec::new(),
+            (Trick::Whisper, Message::Ordering(Ticket(_) | Proposal { .. } | Vote(_))) => {
+                return Vec::new();
+            }
+            (Trick::Whisper, Message::Unlogged(_)) if to != [0] => return Vec::new(),
+            (Trick::Whisper, Message::LeftOut(_)) => return Vec::new(),
+            (Trick::Whisper, Message::Entries(mut entries)) => {
+                entries.retain(|entry| entry.subject().is_none());
+                Message::Entries(entries)
+            }
             (_, message) => message,
         };
         vec![(to, message)]

@@ -1,7 +1,17 @@
-//! Seeds that failed in release 0.5.0. A change of timing can hide a cause without mending it
-//! (`journal/last-sweep-0.5.0.md`).
+//! Seeds that failed in release 0.5.0, and their stories, since a change of timing can make a seed pass
+//! without mending its cause (`journal/stories-of-two-seeds.md`).
 
-use crate::{Plan, run};
+use super::{deadlines::assert_not_late, plan};
+use crate::{
+    Plan,
+    liar::{Lies, Trick},
+    load::Kind,
+    network::Weather,
+    plan::{Fault, Style},
+    run,
+    world::run_patiently,
+};
+use rayon::prelude::*;
 
 #[track_caller]
 fn assert_passes(seed: u64) {
@@ -13,8 +23,48 @@ fn seed_40020641_keeps_log_time() {
     assert_passes(40_020_641);
 }
 
-/// Only a change of timing made it pass: a voter's refusal still costs a view's timeout.
+#[test]
+fn a_gap_that_is_too_short_for_an_outage_counts_as_no_more_than_it_took() {
+    let longest_step_ms = |gap| {
+        let pause = |machine, lasts| Fault::Pause { machine, lasts, clock_runs: true };
+        let weather = Fault::Weather(Weather { delay: 30, jitter: 10, ..Weather::default() });
+        let mut faults = vec![(0, weather)];
+        faults.extend((0..5).map(|machine| (15_000, pause(machine, 61_000))));
+        faults.extend((3..5).map(|machine| (90_000, pause(machine, gap))));
+        let plan = Plan { seed: gap, style: Style::Outage, ..plan(5, 100_000, faults) };
+        run(&plan).unwrap_or_else(|error| panic!("a gap of {gap} ms: {error:#}")).longest_step_ms
+    };
+    let steps_ms = (24..40u64).into_par_iter().map(|tenths| longest_step_ms(tenths * 100));
+    assert!(steps_ms.max() > Some(3500), "no gap counted for more than an outage may");
+}
+
 #[test]
 fn seed_40021034_gives_its_verdicts() {
     assert_passes(40_021_034);
+}
+
+/// Exactly a quorum votes, and one of those objects falsely. So the block needs the fifth's answers,
+/// which one voter alone finds, when it is about to reject the block.
+fn whispered(seed: u64, delay: u64) -> Plan {
+    let far = Fault::Weather(Weather { delay, jitter: 100, ..Weather::default() });
+    let mut plan = plan(5, 10_000, vec![(10_000, far)]);
+    plan.hosts[4].lies = Some(Lies { tricks: vec![Trick::Whisper], gang: vec![4] });
+    plan.traffic.scenario = "traffic.work = '200ms'".into();
+    Plan { seed, last_blocks: vec![(0, Kind::Slandered)], ..plan }
+}
+
+#[test]
+fn an_answer_that_one_voter_alone_finds_saves_a_good_block() {
+    [20, 400, 1200].into_par_iter().for_each(|delay| {
+        let plan = Plan { may_be_late: delay == 1200, ..whispered(1, delay) };
+        let summary = run_patiently(&plan).unwrap_or_else(|error| panic!("{delay} ms: {error:#}"));
+        assert_eq!((summary.disputes, summary.rejections), (1, 0), "{delay} ms");
+        assert!(summary.longest_wait_ms < 95_000, "{delay} ms: {summary:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "refused proposals made verdicts late")]
+fn known_issue_an_answer_that_one_voter_alone_finds_costs_no_block_its_minute() {
+    (0..4).for_each(|seed| assert_not_late(&whispered(seed, 1200), "refused proposals"));
 }

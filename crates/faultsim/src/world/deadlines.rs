@@ -5,7 +5,7 @@ use crate::{
     Millis,
     checks::{Debt, HOPELESS, PROMISED},
     clients::Made,
-    plan::{Style, quorum_in},
+    plan::{Fault, Style, quorum_in},
     process::Process,
 };
 use anyhow::{Result, ensure};
@@ -122,7 +122,12 @@ impl World<'_> {
         let is_excused = !matches!(self.plan.style, Style::Calm | Style::Outage | Style::Rolling);
         ensure!(is_excused || starved.is_none(), "window: it ran out for {starved:?}");
         if self.plan.style == Style::Outage {
-            self.history.check_outage_was_forgiven()?;
+            let outage_end = self.plan.faults.iter().find_map(|(at, fault)| match *fault {
+                Fault::Pause { lasts, .. } => Some(at + lasts),
+                Fault::Crash(_, crash) => Some(at + crash.down_for),
+                _ => None,
+            });
+            self.history.check_log_time(outage_end.unwrap_or_default())?;
         }
         Ok(())
     }
