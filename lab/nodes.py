@@ -54,8 +54,7 @@ class Nodes:
         self.run(f"genesis --name up {self.genesis_options} {members}")
         self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
         # An upgrade begins with a release that needs no `init`, and has none.
-        self.has_init = "\n  init " in self.run("--help")
-        if self.has_init:
+        if "\n  init " in self.run("--help"):
             for validator in range(count):
                 self.run(f"init {self.flags(validator)}")
 

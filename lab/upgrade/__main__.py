@@ -17,7 +17,6 @@ from lab.upgrade.traffic import Traffic
 
 INITIAL_STAKE = 1_000_000_000
 LAGGARD = 1
-"""Paused during the lies from 0.5.0 on, where a dispute that lacks no report ends as it opens."""
 
 
 def parser() -> argparse.ArgumentParser:
@@ -39,6 +38,12 @@ def parser() -> argparse.ArgumentParser:
         type=float,
         help="upgrade the running nodes one by one, this many seconds apart [default: kill all]",
     )
+    top.add_argument(
+        "--pause",
+        action="store_true",
+        help="pause a validator during the lies, so that a dispute waits for it. Otherwise "
+        "it can end as it opens, and the drill then fails for want of one",
+    )
     return top
 
 
@@ -55,10 +60,10 @@ def without_proofs(verdicts: list[Json]) -> list[Json]:
     return [{"reason": None} | verdict | {"proof": None} for verdict in verdicts]
 
 
-def await_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random) -> list[Json]:
+def await_dispute(nodes: Nodes, traffic: Traffic, rng: random.Random, pauses: bool) -> list[Json]:
     """Returns the verdicts that the old build has served."""
     listeners = list(range(nodes.count))
-    if nodes.has_init:
+    if pauses:
         nodes.processes[LAGGARD].send_signal(signal.SIGSTOP)
         listeners.remove(LAGGARD)
     (nodes.folder / "blocks.json").write_text(json.dumps(traffic.lie_until_disputed(listeners)))
@@ -171,7 +176,7 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
         motions.leave_pending(nodes)
     if rng.random() < 0.3:
         upgrade_one_too_early(nodes, new)
-    served = await_dispute(nodes, traffic, rng)
+    served = await_dispute(nodes, traffic, rng, arguments.pause)
 
     nodes.lattice = new
     if arguments.pace is None:

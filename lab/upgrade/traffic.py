@@ -42,16 +42,14 @@ class Traffic:
 
     def lie_until_disputed(self, listeners: list[int]) -> Json:
         """Returns the open blocks, as they were served with a dispute among them."""
-        earlier = set(self.is_good)
-        return eventually("a dispute", lambda: self.lie_once(self.rng.choice(listeners), earlier))
+        return eventually("a dispute", lambda: self.lie_once(self.rng.choice(listeners)))
 
-    def lie_once(self, via: int, spared: set[Place]) -> Json:
+    def lie_once(self, via: int) -> Json:
         served = self.nodes.ask(via, "/v1/blocks") or {"blocks": []}
         if any(block["phase"] == "disputed" for block in served["blocks"]):
             return served
         for block in served["blocks"]:
-            place = formats.place(block)
-            if place not in spared and self.is_good[place] == self.lies_about_good:
+            if self.is_good[formats.place(block)] == self.lies_about_good:
                 lie = self.lie(self.rng.choice(self.liars), block)
                 threading.Thread(target=self.nodes.ask, args=(via, "/v1/reports", lie)).start()
         return None

@@ -13,6 +13,7 @@ use crate::{
 use lattice_ordering::Ticket;
 use lattice_protocol::Secret;
 use rayon::prelude::*;
+use std::ops::Range;
 
 /// A term of such heights takes 12 s.
 const TERMS_A_MINUTE: usize = 5;
@@ -46,30 +47,38 @@ fn do_liars_win_a_minute(plan: &Plan) -> bool {
     terms.windows(TERMS_A_MINUTE).any(|minute| !minute.contains(&false))
 }
 
-fn assert_right_on_slow_heights(trick: Trick, seeds: u64) {
-    let disputes = (0..seeds).into_par_iter().map(|seed| {
-        let plan = on_slow_heights(trick, seed);
-        let logs_nothing_for_a_minute = trick == Trick::Censor && do_liars_win_a_minute(&plan);
-        let summary = if logs_nothing_for_a_minute { run_patiently(&plan) } else { run(&plan) };
+fn assert_right_on_slow_heights(trick: Trick, seeds: Range<u64>) {
+    let disputes = seeds.clone().into_par_iter().map(|seed| {
+        let summary = run(&on_slow_heights(trick, seed));
         let summary = summary.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert_eq!(summary.rejections, 0, "seed {seed}: a good block was rejected");
-        if logs_nothing_for_a_minute {
-            assert_eq!(seed, 0, "no other seed has such keys");
-            assert!(summary.longest_wait_ms < LONGEST_WAIT_OF_SEED_0, "{summary:?}");
-        }
         summary.disputes
     });
-    assert!(disputes.sum::<u64>() >= seeds);
+    assert!(disputes.sum::<u64>() >= seeds.end - seeds.start);
 }
 
 #[test]
 fn those_who_log_nothing_get_no_good_block_rejected() {
-    assert_right_on_slow_heights(Trick::Censor, 16);
+    assert_right_on_slow_heights(Trick::Censor, 1..16);
+}
+
+#[test]
+#[should_panic(expected = "no progress")]
+fn known_issue_censors_who_win_every_term_of_a_minute_leave_it_a_verdict() {
+    assert_right_on_slow_heights(Trick::Censor, 0..1);
+}
+
+/// Keeps the known issue from hiding a halt or a wrong verdict.
+#[test]
+fn the_right_verdicts_come_once_the_censors_terms_are_over() {
+    let summary = run_patiently(&on_slow_heights(Trick::Censor, 0)).unwrap();
+    assert_eq!(summary.rejections, 0);
+    assert!(summary.longest_wait_ms < LONGEST_WAIT_OF_SEED_0, "{summary:?}");
 }
 
 #[test]
 fn nor_do_those_who_leave_out_only_its_reports() {
-    assert_right_on_slow_heights(Trick::Sift, 64);
+    assert_right_on_slow_heights(Trick::Sift, 0..64);
 }
 
 /// They win six terms in a row, as two of seven do from about one term in 2,000.

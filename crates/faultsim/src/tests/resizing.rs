@@ -85,3 +85,17 @@ fn double_signers_whose_seats_are_vacated_no_longer_count() {
     let plan = through(&[&all, &[0, 3, 4, 5, 6]], 90_000, Vec::new());
     assert_eq!(run(&with_two_liars(plan, Trick::DoubleSign)).unwrap().seats, 5);
 }
+
+/// Four falsely backed blocks a second, across the first height at which the seats could be vacated.
+#[test]
+#[should_panic(expected = "the flood made verdicts late")]
+fn known_issue_a_flood_across_a_vacating_keeps_the_minute() {
+    let mut plan = through(&[&Vec::from_iter(0..7), &[0, 3, 4, 5, 6]], 1000, Vec::new());
+    plan.traffic.scenario = "traffic = { work = '700ms', hot_shards = 2, hot_slot = '500ms' }
+        event = [{ at = '0s', kind = 'invalid-blocks', per_minute = 240 }]"
+        .into();
+    plan.traffic.lasts = 60_000;
+    let summary = run(&Plan { may_be_late: true, ..plan }).unwrap();
+    assert!(summary.seats == 5 && summary.disputes > 100, "{summary:?}");
+    assert!(!summary.was_late, "the flood made verdicts late");
+}

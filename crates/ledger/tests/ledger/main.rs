@@ -20,6 +20,7 @@ mod orders;
 mod premises;
 mod roll_calls;
 mod roster;
+mod scattered_backers;
 mod seat_plays;
 mod seats;
 mod service;

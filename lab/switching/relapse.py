@@ -1,0 +1,95 @@
+"""A quorum goes back to disk snapshots from before a switch, and starts the old program by itself.
+
+    python -m lab.switching.relapse OLD NEW FOLDER
+
+The fourth validator stays up, so no verdict should be replaced. That one is replaced is a known
+issue: this exits with 0 only if it sees that very failure.
+"""
+
+import argparse
+import shutil
+import sys
+from pathlib import Path
+
+from lab.nodes import BrokenError, eventually
+from lab.switching.network import Network
+
+QUORUM, WITNESS = range(3), 3
+
+
+def evidence(folder: Path, validator: int) -> list[Path]:
+    return [it for kind in ("stamp", "seal") for it in folder.glob(f"v{validator}.*signed.{kind}")]
+
+
+def take_snapshot(live: Path, snapshot: Path, validator: int) -> None:
+    """The very same files are to come back, so the record's stamp and seal are linked."""
+    shutil.copytree(live / f"data{validator}", snapshot / f"data{validator}")
+    [record] = live.glob(f"v{validator}.*signed")
+    shutil.copy(record, snapshot)
+    for path in evidence(live, validator):
+        (snapshot / path.name).hardlink_to(path)
+
+
+def restore(live: Path, snapshot: Path, validator: int) -> None:
+    shutil.rmtree(live / f"data{validator}")
+    for later in live.glob(f"v{validator}.*signed.*"):
+        later.unlink()
+    take_snapshot(snapshot, live, validator)
+
+
+def is_a_verdict_replaced(nodes: Network, snapshot: Path) -> bool:
+    def decide(via: int, units: int) -> str:
+        nodes.get(via, "/health")
+        block = f"--key shard0.key --slot 1 --units {units}"
+        nodes.run(f"submit {block} --no-wait --node {nodes.address(via)}")
+        return str(nodes.get(via, "/v1/verdicts/0/1")["digest"])
+
+    for validator in range(nodes.count):
+        nodes.start(validator)
+    nodes.decide(0)
+    for validator in QUORUM:
+        nodes.kill(validator)
+    for validator in QUORUM:
+        take_snapshot(nodes.folder, snapshot, validator)
+    for validator in range(nodes.count):
+        nodes.reinstall(validator)
+    eventually("the switch", lambda: nodes.get(WITNESS, "/v1/status")["era"] or None)
+    old, nodes.lattice = nodes.lattice, nodes.new
+    served = decide(WITNESS, units=1)
+
+    nodes.lattice = old
+    for validator in QUORUM:
+        nodes.kill(validator)
+    for validator in QUORUM:
+        restore(nodes.folder, snapshot, validator)
+        nodes.reinstall(validator, is_new=False)
+    return decide(0, units=2) != served
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        prog="python -m lab.switching.relapse",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("old", type=Path, help="the previous release's lattice program")
+    parser.add_argument("new", type=Path, help="today's")
+    parser.add_argument("folder", type=Path, help="a new folder")
+    arguments = parser.parse_args()
+    live = arguments.folder / "live"
+    live.mkdir(parents=True)
+    nodes = Network(str(arguments.old.resolve()), str(arguments.new.resolve()), live, WITNESS + 1)
+    try:
+        is_replaced = is_a_verdict_replaced(nodes, arguments.folder / "snapshot")
+    except BrokenError as broken:
+        print(f"the known issue did not show: {broken}")
+        return 1
+    finally:
+        for validator in list(nodes.processes):
+            nodes.kill(validator)
+    print("as expected, a verdict was replaced" if is_replaced else "the known issue did not show")
+    return int(not is_replaced)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
