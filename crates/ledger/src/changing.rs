@@ -12,6 +12,7 @@ impl Ledger {
     /// [`lattice_protocol::Committee::verify_petition`], but anything else about them may be hostile.
     /// Returns those that counted.
     pub fn govern(&mut self, height: u64, petitions: &[Petition]) -> Vec<Petition> {
+        self.legacy.last_work.clear();
         let mut counted = Vec::new();
         for petition in petitions {
             if self.wants_petition(petition) == Ok(true) {
@@ -44,6 +45,8 @@ impl Ledger {
         if changes.iter().any(Change::alters_rules) {
             self.legacy.keep_rules(self.rules.clone(), self.now_us);
         }
+        self.legacy.last_work =
+            changes.iter().filter_map(Change::unseats).map(|id| (id, self.work(id))).collect();
         let seats = self.seats.after(changes);
         let former = std::mem::replace(&mut self.seats, seats);
         self.rules = self.rules.after(changes);

@@ -1,13 +1,16 @@
 //! What blocks that were open at a handover began with, kept until they have their verdicts (G6).
 
 use crate::{blocks::Blocks, roster::take_share, rulebook::FormerRules};
-use lattice_protocol::{BlockRef, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, Rules, ValidatorId, Work};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Legacy {
     pub rules: FormerRules,
     leavers: Vec<Leaver>,
+    /// The counts of those whom this height has sent away. Its snapshot is the only one that can prove them.
+    pub last_work: BTreeMap<ValidatorId, Work>,
 }
 
 /// An operator that has lost its seat, and still answers for its reports.

@@ -77,9 +77,10 @@ impl Ledger {
         }
     }
 
-    /// By validator.
+    /// By validator, as a snapshot proves it. That of a handover has the leavers' counts.
     pub fn all_work(&self) -> impl Iterator<Item = Work> {
-        (0..).take(self.seats.id_space()).map(|validator| self.work(validator))
+        let proved = |id| self.legacy.last_work.get(&id).copied().unwrap_or_else(|| self.work(id));
+        (0..).take(self.seats.id_space()).map(proved)
     }
 
     /// N9

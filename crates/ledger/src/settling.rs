@@ -109,7 +109,7 @@ impl Ledger {
     }
 
     /// N3. A few liars anywhere in the order must not make everyone run a bad block. But once a quorum
-    /// has voted on it, as in any small network, their dispute costs little more.
+    /// has voted on it, as in any small network, their dispute costs little more, and nothing if it is open.
     fn bad_backers(&self, rules: &Rules, open: &OpenBlock) -> Option<Vec<ValidatorId>> {
         let needed = rules.backers.into();
         let anywhere = || {
@@ -118,7 +118,8 @@ impl Ledger {
         };
         let is_enough = |backers: &Vec<_>| backers.len() >= needed;
         let drawn = Some(open.staked_backers(rules)).filter(is_enough);
-        drawn.or_else(|| open.polled_us.map(|_| anywhere()).filter(is_enough))
+        let is_cheap = open.polled_us.is_some() || open.dispute().is_some();
+        drawn.or_else(|| is_cheap.then(anywhere).filter(is_enough))
     }
 
     fn take_up_objections(

@@ -77,3 +77,45 @@ fn it_keeps_its_minute_if_no_objection_comes() {
         assert_eq!(verdict.reason, Some(Reason::Refused));
     }
 }
+
+#[test]
+fn missing_data_does_not_excuse_an_opener_whom_more_than_can_lie_contradict() {
+    let mut net = Net::new(7, 1, 2);
+    let (block, _, opener) = net.objected();
+    let silent = net.silent(block);
+    net.read_all(&silent[..2], block, valid(400));
+    let verdicts =
+        net.log(&Vec::from_iter(silent[2..].iter().map(|&by| unable(by, block)))).verdicts;
+    assert_eq!(verdicts[0].reason, Some(Reason::Unavailable));
+    assert_eq!(net.benched(opener), Some(BenchCause::Objector));
+}
+
+/// Of eleven, the last three in its order vouch for it, four are against it, and four wait for its data.
+#[test]
+fn a_deserted_block_keeps_its_objection_and_its_backers() {
+    let mut net = Net::new(11, 2, 3);
+    let block = net.submit();
+    let order = net.order(block);
+    net.report_all(&order[8..], block, valid(400));
+    net.report_all(&order[..1], block, timeout());
+    net.read_all(&order[1..4], block, overrun());
+    assert_eq!(net.verdict_within(55).alarm, Some(Alarm::NoQuorum));
+    assert_eq!([8, 9].map(|place| net.benched(order[place])), [Some(BenchCause::Backer); 2]);
+}
+
+/// Of seven in an idle network, one objects and two get the block's data late.
+#[test]
+fn a_good_blocks_dispute_waits_for_the_living_however_long_they_have_had_nothing_to_say() {
+    for data_s in 20..34 {
+        let mut net = Net::new(7, 1, 2);
+        net.wait(100);
+        let (block, ..) = net.objected();
+        net.report_all(&net.silent(block)[2..], block, valid(400));
+        for _ in 0..data_s {
+            let due = net.silent(block).into_iter().filter(|&id| net.ledger.owes_hello(id));
+            let hellos = Vec::from_iter(due.map(|id| net.hello(id, PROBE_NS)));
+            assert_eq!(net.after(SECOND, &hellos).verdicts, []);
+        }
+        assert_eq!(net.report_all(&net.silent(block), block, valid(400)).accepted.len(), 1);
+    }
+}

@@ -106,3 +106,15 @@ fn a_new_operator_inherits_no_count_flag_or_open_block() {
     assert_eq!(net.read_all(&[2, 3, 4, 5, 6], open, valid(400)).verdicts.len(), 1);
     assert_eq!(net.ledger.work(IDLE), Work { since_us, ..Work::default() });
 }
+
+#[test]
+fn the_snapshot_of_a_handover_proves_the_last_work_of_a_replaced_operator() {
+    let mut net = Net::new(4, 1, 3);
+    net.run_block(|_| Some(valid(400)));
+    net.agree(0, &[crate::changes::seat(3, 0)]);
+    let proved = [64, 65].map(|height| {
+        net.ledger.govern(height, &[]);
+        net.ledger.all_work().nth(3).unwrap().readings
+    });
+    assert_eq!(proved, [1, 0]);
+}
