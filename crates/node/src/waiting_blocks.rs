@@ -5,7 +5,7 @@
 //! leaders are told how long it has waited (W10).
 
 use crate::timers::{LINE_ASKED_WITHIN, LINE_TOLD_AFTER, LINE_TOLD_EVERY};
-use lattice_ledger::{Ledger, OWN_PLACES};
+use lattice_ledger::{Ledger, OWN_PLACES, SlotRisk};
 use lattice_protocol::{Block, Entry, Signed, ValidatorId};
 use std::{
     cmp::Reverse,
@@ -30,7 +30,7 @@ struct Waiting {
     asked: Instant,
     told: Option<(ValidatorId, Instant)>,
     /// [`Ledger::slot_risk`], as of the last review.
-    risk: Option<usize>,
+    risk: Option<SlotRisk>,
 }
 
 impl Waiting {
@@ -122,7 +122,7 @@ impl WaitingBlocks {
 
 /// The place in a full line that goes to `newcomer`, if any. The younger half holds a block of each
 /// gap that is at risk, and then those whose slots are nearest to the oldest's. If luck filled it, a
-/// long backlog would be logged in random order, and leave more gaps than the ledger remembers.
+/// long backlog would be logged in random order, and leave the ledger many gaps to remember.
 fn displaced(line: &[Waiting], newcomer: &Waiting) -> Option<usize> {
     let mut gaps = BTreeSet::new();
     let claims = line.iter().chain([newcomer]).map(|it| {

@@ -5,7 +5,7 @@
 //! neither alone may decide.
 
 use crate::{settings::Settings, turns::History};
-use lattice_ledger::Ledger;
+use lattice_ledger::{Ledger, SlotRisk};
 use lattice_protocol::ValidatorId;
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -25,7 +25,7 @@ struct Waiting<'a> {
     /// The longest of those.
     wait_us: u64,
     /// [`Ledger::slot_risk`]
-    risk: Option<usize>,
+    risk: Option<SlotRisk>,
 }
 
 pub(crate) struct ShardQueue<'a> {

@@ -141,6 +141,46 @@ fn nor_of_one_that_is_far_longer_than_a_nodes_line() {
     assert_eq!(lost_after_an_outage(3000, |nth| 2 * nth), 0);
 }
 
+/// Leaders log whichever blocks are being asked about, `at_once` in each height of a second, and
+/// first one of each gap that is at risk. Returns how many are refused for good.
+fn lost_in_random_order(count: u32, stride: u32, at_once: usize) -> usize {
+    let Entry::Block(Signed { signature, .. }) = block(0, 0, 1) else { unreachable!() };
+    let mut offered = Vec::from_iter((0..count).map(|nth| nth * stride));
+    offered.sort_by_cached_key(|slot| Digest::of(&[&slot.to_be_bytes()]));
+    let hello = |validator| Hello { validator, seen_us: 0, probe_ns: 1_000_000 };
+    let mut entries =
+        [0, 1, 2, 3].map(|id| Entry::Hello(Signed { message: hello(id), signature })).to_vec();
+    let (mut ledger, mut logged) = (ledger(0, &[]), 0);
+    for height in (1..).take(4 * count as usize / at_once + 100) {
+        let chance = Chance { beacon: Digest::default(), term: height, starts_term: true };
+        let effects = ledger.apply(height * 1_000_000, chance, &entries, &[]);
+        logged += effects.logged.len();
+        offered.retain(|&slot| effects.logged.iter().all(|it| it.slot != slot));
+        offered.sort_by_cached_key(|&slot| std::cmp::Reverse(ledger.slot_risk(0, slot)));
+        let blocks = offered.iter().map(|&slot| block(0, slot, 1));
+        entries = blocks.filter(|it| ledger.admissibility(it).may_count()).take(at_once).collect();
+        if entries.is_empty() {
+            break;
+        }
+        let (time_us, ratio_ppm, probe_ns) = (1, 1_000_000, 1_000_000);
+        let reading = Reading { finding: Finding::Valid, time_us, ratio_ppm, probe_ns };
+        for &block in &effects.logged {
+            let report = |validator| Report { validator, block, reading };
+            entries
+                .extend((0..4).map(|id| Entry::Report(Signed { message: report(id), signature })));
+        }
+    }
+    count as usize - logged
+}
+
+#[test]
+fn no_order_in_which_a_backlog_is_logged_closes_a_slot_that_is_still_offered() {
+    // The last takes over twenty minutes.
+    for (count, stride, at_once) in [(14_000, 2, 60), (14_000, 1, 60), (5000, 6000, 4)] {
+        assert_eq!(lost_in_random_order(count, stride, at_once), 0, "{count} by {stride}");
+    }
+}
+
 /// A node takes blocks by the newest committee that it knows, and its ledger may be an era behind.
 #[test]
 fn a_block_of_a_shard_that_the_ledger_has_yet_to_add_is_not_told_of() {
