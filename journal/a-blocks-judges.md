@@ -36,10 +36,11 @@ The reports that stay make `n` larger than the era's by those in vacated seats. 
 
 The new orders come from the handover's own seed, and there are 16 of them however many blocks are open. A handover comes at most every 64 heights, so liars get at most a 64th more tries: 5 × 10^−5 a day stays that.
 
-## Two things that I had missed
+## Three things that I had missed
 
 Voters refuse a height that fails to end an era when its parent said that it would. So the ledger decides to wait one height early, and refuses the leavers' binding reports in the last.
 And a newcomer that had never been heard counted as long gone, so an old dispute would not have waited for it. Its silence now counts from its seating.
+At first every new operator renewed every window. In fault seed 40100287, two replacements of seats that had already reported so made a block wait 78 s. Only a newcomer that can still report renews it now.
 
 ## Elections
 

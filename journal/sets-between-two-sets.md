@@ -27,3 +27,5 @@ Splitting would have made the case fall outside "under a third in every era", an
 
 The code stays, and the case is open. The docs now say that every set on the way must have under a third of liars, and name this one.
 `known_issue_a_growth_that_gives_a_seat_to_a_liar_spares_the_open_blocks` shows it beside its control. Only the last option would close it.
+
+Protocol 6 [took that option](a-blocks-judges.md).

@@ -57,7 +57,8 @@ impl Ledger {
             self.orders.refit_lists(&former, &self.seats);
             Arc::make_mut(&mut self.governance).recount((&self.rules, &self.seats), height);
         }
-        self.hand_over_blocks(changes.iter().any(Change::gives_a_seat));
+        let given = changes.iter().filter(|change| change.gives_a_seat());
+        self.hand_over_blocks(&Vec::from_iter(given.filter_map(Change::validator)));
     }
 
     /// The operator's machine is gone. What it has staked still counts.

@@ -45,7 +45,7 @@ impl OpenBlock {
 
 impl Ledger {
     /// Gives every open block to the seats that have just come into force.
-    pub(crate) fn hand_over_blocks(&mut self, has_newcomers: bool) {
+    pub(crate) fn hand_over_blocks(&mut self, newcomers: &[ValidatorId]) {
         let (seats, now_us) = (&self.seats.clone(), self.now_us);
         for (nth, block) in self.open_references().iter().enumerate() {
             let rules = &self.rules_for(block).clone();
@@ -53,7 +53,7 @@ impl Ledger {
                 let order = self.orders.draw(seats, nth, self.roster.caught(seats));
                 self.blocks.get_mut(block).redraw(rules, order, now_us);
             }
-            if has_newcomers {
+            if newcomers.iter().any(|&id| !self.blocks[block].is_done_with(id)) {
                 self.blocks.get_mut(block).await_newcomers(rules, now_us);
             }
         }

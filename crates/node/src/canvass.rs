@@ -36,8 +36,9 @@ const MOST_REFUSALS: u32 = 12;
 pub struct Canvasses {
     /// The newest last. Ours may be the only vote for a batch, so that of its parent is kept too.
     recent: Vec<Canvass>,
-    /// The highest height for which a proposal has been refused, and how many have been since.
-    refused: (u64, u32),
+    /// The highest height for which a proposal has been refused, and how many have been since for each
+    /// block. With one count for all, liars could use it up on a block of their own, and then drop a good one.
+    refused: (u64, BTreeMap<BlockRef, u32>),
     /// The last answer that each peer has found left out, unchecked. It may overtake the proposal.
     told: BTreeMap<ValidatorId, Entry>,
     rng: StdRng,
@@ -119,11 +120,17 @@ impl Canvasses {
         }
     }
 
-    /// Counts a refusal of a proposal for `height`, unless there have been too many.
-    pub fn may_refuse(&mut self, height: u64) -> bool {
-        self.refused = self.refused.max((height, 0));
-        self.refused.1 = self.refused.1.saturating_add(1);
-        self.refused.1 <= MOST_REFUSALS
+    /// Those of `blocks` for whose sake a further proposal for `height` may be refused.
+    pub fn still_defended(&mut self, height: u64, blocks: &[BlockRef]) -> Vec<BlockRef> {
+        if height > self.refused.0 {
+            self.refused = (height, BTreeMap::new());
+        }
+        let is_defended = |block: &_| self.refused.1.get(block) < Some(&MOST_REFUSALS);
+        blocks.iter().copied().filter(is_defended).collect()
+    }
+
+    pub fn count_refusal(&mut self, block: BlockRef) {
+        *self.refused.1.entry(block).or_default() += 1;
     }
 
     /// Those of `peers` who are to hear why a proposal is refused.

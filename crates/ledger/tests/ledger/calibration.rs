@@ -278,3 +278,14 @@ fn a_third_does_not_move_a_running_reference_across_a_gap_in_the_speeds() {
         assert_near(reference(&net), f64::from(slow / PROBE_NS));
     }
 }
+
+/// Its readings come later than it claims, but so do those of a quick machine that is far away or busy.
+#[test]
+#[should_panic(expected = "it is no suspect")]
+fn known_issue_a_steady_claim_to_be_faster_is_flagged() {
+    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
+    net.log_one(net.hello(0, PROBE_NS / 5));
+    net.greet(1..VALIDATORS);
+    run(&mut net, 100, |v| Some(if v == 0 { (0.2, 0.2) } else { (1.0, 1.0) }));
+    assert!(net.ledger.is_suspected_co_scaler(0), "it is no suspect");
+}

@@ -6,7 +6,7 @@ use crate::{
     harness::*,
     seats::{add, vacate},
 };
-use lattice_ledger::{Ledger, OpenBlock, with_fitting_rules};
+use lattice_ledger::{Class, Ledger, OpenBlock, with_fitting_rules};
 use lattice_protocol::*;
 
 const LOGGED: u64 = 56;
@@ -174,4 +174,18 @@ fn an_open_block_gets_the_right_verdict_if_a_third_at_most_is_faulty_in_each_era
     let count = |end| ends.iter().filter(|&&it| it == end).count();
     println!("{} stories, {} with a dispute across the handover", ends.len(), count((true, true)));
     assert!(count((true, true)) > 1000 && count((true, false)) > 1000);
+}
+
+#[test]
+fn a_dispute_gets_a_new_window_only_for_a_newcomer_that_can_still_report() {
+    for has_reported in [false, true] {
+        let mut net = Net::new(10, 1, 2);
+        let (block, _, objector) = net.disputed(Class::Short);
+        let leaver = net.unreported(block)[0];
+        net.log(has_reported.then(|| guarded(leaver, block, valid(400))).as_slice());
+        net.wait(20);
+        net.agree(objector, &[seat(leaver, 0)]);
+        net.end_era();
+        assert_eq!(net.wait(34).verdicts.len(), usize::from(has_reported));
+    }
 }

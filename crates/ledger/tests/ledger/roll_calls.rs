@@ -55,3 +55,17 @@ fn nothing_that_others_can_send_for_a_dead_node_answers() {
     assert_eq!(net.ledger.scheduled(), []);
     assert_eq!(net.obstacle(), Some(Obstacle::Absent(vec![4, 5])));
 }
+
+#[test]
+#[should_panic(expected = "no quorum is left")]
+fn known_issue_a_death_just_after_the_roll_call_stops_the_vacating() {
+    let mut net = network();
+    net.agree(0, &[vacate(3)]);
+    net.call_roll(48);
+    net.skipped.push(4);
+    for height in 49..=64 {
+        net.wait(1);
+        net.ledger.govern(height, &[]);
+    }
+    assert_eq!(net.ledger.seats().count(), 6, "no quorum is left");
+}

@@ -65,10 +65,16 @@ fn a_forged_answer_stops_nothing_and_hides_no_other() {
 }
 
 #[test]
-fn twelve_proposals_are_refused_for_one_height_whatever_comes_between() {
+fn twelve_proposals_are_refused_for_each_block_and_height_whatever_comes_between() {
     let mut all = Canvasses::new([0; 32]);
-    assert_eq!((0..40).filter(|nth| all.may_refuse(5 - nth % 2)).count(), 12);
-    assert!(all.may_refuse(6));
+    let mut refuses = |height, slot| {
+        let block = BlockRef { shard: 0, slot, digest: Digest::default() };
+        all.still_defended(height, &[block]).pop().map(|it| all.count_refusal(it)).is_some()
+    };
+    for slot in [1, 2] {
+        assert_eq!((0..40).filter(|nth| refuses(5 - nth % 2, slot)).count(), 12);
+    }
+    assert!(!refuses(5, 1) && refuses(6, 1));
 }
 
 #[test]
