@@ -79,7 +79,18 @@ impl Books {
             "it has passed on {booked} verdicts, and the network has given up all but {kept}; \
              undo the rest on the chain, and begin new books"
         );
+        // A handover that has been given up may have wiped out a seat's losses.
+        if anchors.iter().any(|anchor| anchor.era_ends.len() < self.era) {
+            self.begin_again();
+        }
         Ok(())
+    }
+
+    /// Has all its verdicts booked once more, without passing them on again.
+    fn begin_again(&mut self) {
+        let Self { next, first_news, heads, network, history, .. } = std::mem::take(self);
+        *self =
+            Self { first_news: next.max(first_news), heads, network, history, ..Self::default() };
     }
 
     /// A new operator starts with a whole stake.
@@ -162,7 +173,7 @@ impl Follower {
                 books_path.display(),
                 books.next
             );
-            books = Books { first_news: books.next, heads: books.heads, ..Books::default() };
+            books.begin_again();
         }
         let network = *books.network.get_or_insert(*succession.first().id());
         anyhow::ensure!(
@@ -171,8 +182,13 @@ impl Follower {
             books_path.display()
         );
         books.carry_into(succession.first()).with_context(|| books_path.display().to_string())?;
-        succession.extend(&handovers).context("the books are not of this genesis file")?;
-        Ok(Self { succession, books, books_path, stored_handovers: handovers.len() })
+        // It keeps those before the first that it refuses.
+        let extended = succession.extend(&handovers);
+        if extended.is_err() && !are_of_an_earlier_history(&handovers, succession.first().genesis())
+        {
+            extended.context("the books are not of this genesis file")?;
+        }
+        Ok(Self { stored_handovers: succession.handovers().len(), succession, books, books_path })
     }
 
     /// Applies the node's next page, all or nothing. It is empty if the node has nothing new.
@@ -254,6 +270,13 @@ impl Follower {
         }
         store(&self.books_path, &self.books)
     }
+}
+
+fn are_of_an_earlier_history(handovers: &[Handover], genesis: &Genesis) -> bool {
+    (0..genesis.anchors.len()).any(|count| {
+        let earlier = Genesis { anchors: genesis.anchors[..count].to_vec(), ..genesis.clone() };
+        Committee::new(earlier).is_ok_and(|it| Succession::new(it.into()).extend(handovers).is_ok())
+    })
 }
 
 fn handovers_path(books: &Path) -> PathBuf {
@@ -376,6 +399,27 @@ mod tests {
         let (mut follower, _folder) = reopened(header.verdict_count, &continued).unwrap();
         follower.store().unwrap();
         assert!(Follower::open(first, follower.books_path, false).is_err());
+    }
+
+    #[test]
+    fn handovers_that_a_continued_history_has_given_up_are_dropped_with_all_that_they_did() {
+        let vectors = vectors();
+        let anchor = Anchor::at(read::<ProvedVerdict>(&vectors["verdict"]).proof.finality, [1; 32]);
+        let kept = era_of(anchor.view);
+let continued = Genesis { anchors: vec![anchor], ..read(&vectors["genesis"]) };
+        for (has_books, first_news) in [(true, 6), (false, 0)] {
+            let folder = TempDir::new().unwrap();
+            let mut first = follower(&folder);
+            first.take(vec![read(&vectors["verdict_of_era_2"])]).unwrap();
+            first.store().unwrap();
+            if !has_books {
+                fs::remove_file(&first.books_path).unwrap();
+            }
+            let Follower { succession, books, .. } =
+                Follower::open(continued.clone(), first.books_path, false).unwrap();
+            assert_eq!((succession.current().era(), books.era), (kept, 0));
+            assert_eq!((books.next, books.first_news), (0, first_news));
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
     fs,
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 use tempfile::NamedTempFile;
@@ -21,10 +21,8 @@ const SETTINGS: &str = "sources.json";
 /// Holders may lie or stall, so a try gives them little time before it turns to the producer.
 const HOLDERS_ASKED: usize = 2;
 const HOLDERS_TIME: Duration = Duration::from_secs(3);
-/// A whole sample shares the producer's line. With the holders' time, this fits in one try.
-const PRODUCERS_TIME: Duration = Duration::from_secs(20);
-/// The next try may know of holders.
-const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+/// All that the node gives a try. A shorter limit would end every try of a slow producer just as early.
+const PRODUCERS_TIME: Duration = Duration::from_secs(30);
 /// The rests of an address that has sent over [`LARGEST_MODULE`] in vain for one module. Without them,
 /// the tries for one shard's bad data would take the line from all others.
 const REST_AFTER_WRONG_DATA: Duration = Duration::from_secs(20);
@@ -42,9 +40,21 @@ struct Addresses {
     validators: BTreeMap<ValidatorId, Url>,
 }
 
+impl Addresses {
+    fn read(home: &Path) -> anyhow::Result<Option<Arc<Self>>> {
+        let Some(settings) = unless_absent(fs::read(home.join(SETTINGS)))? else { return Ok(None) };
+        let addresses: Self = serde_json::from_slice(&settings)?;
+        for url in addresses.producers.values().chain(addresses.validators.values()) {
+            ensure!(url.scheme() == "http", "{url} does not begin with http://");
+        }
+        Ok(Some(addresses.into()))
+    }
+}
+
 pub struct Sources {
     home: PathBuf,
-    addresses: Addresses,
+    /// The latest that could be read.
+    addresses: Mutex<Arc<Addresses>>,
     client: Client,
     waste: Mutex<BTreeMap<(Digest, Url), Waste>>,
 }
@@ -73,20 +83,20 @@ fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 impl Sources {
     /// `None` if the operator has written no settings, and so brings every module itself.
     pub fn open(home: &Path) -> Result<Option<Self>, LocalError> {
-        let open = || {
-            unless_absent(fs::read(home.join(SETTINGS)))?.map(|it| Self::new(home, &it)).transpose()
-        };
-        open().map_err(|error: anyhow::Error| format!("{SETTINGS}: {error:#}").into())
+        let addresses = Addresses::read(home).map_err(|error| format!("{SETTINGS}: {error:#}"))?;
+        let Some(addresses) = addresses.map(Mutex::new) else { return Ok(None) };
+        let client = Client::builder().no_proxy().redirect(Policy::none()).build()?;
+        Ok(Some(Self { home: home.into(), addresses, client, waste: Mutex::default() }))
     }
 
-    fn new(home: &Path, settings: &[u8]) -> anyhow::Result<Self> {
-        let addresses: Addresses = serde_json::from_slice(settings)?;
-        for url in addresses.producers.values().chain(addresses.validators.values()) {
-            ensure!(url.scheme() == "http", "{url} does not begin with http://");
+    /// Shards and validators are added while a node runs, so each fetch reads the settings anew.
+    fn addresses(&self) -> Arc<Addresses> {
+        let mut addresses = self.addresses.lock().expect("nothing panics under this lock");
+        match Addresses::read(&self.home).and_then(|read| read.context("it is gone")) {
+            Ok(read) => *addresses = read,
+            Err(error) => tracing::warn!("keeping the earlier {SETTINGS}: {error:#}"),
         }
-        let client = Client::builder().no_proxy().redirect(Policy::none());
-        let client = client.read_timeout(LONGEST_SILENCE).build()?;
-        Ok(Self { home: home.into(), addresses, client, waste: Mutex::default() })
+        addresses.clone()
     }
 
     /// Returns the module's size.
@@ -168,12 +178,13 @@ impl DataSource for Sources {
         if read_module(&self.home, salt).is_ok() {
             return Ok(());
         }
-        let holders = holders.iter().filter_map(|id| self.addresses.validators.get(id));
+        let addresses = self.addresses();
+        let holders = holders.iter().filter_map(|id| addresses.validators.get(id));
         let holders = holders
             .filter(|url| self.may_ask(url, salt))
             .take(HOLDERS_ASKED)
             .map(|url| (url, HOLDERS_TIME));
-        let producer = self.addresses.producers.get(shard).map(|url| (url, PRODUCERS_TIME));
+        let producer = addresses.producers.get(shard).map(|url| (url, PRODUCERS_TIME));
         let mut failures = Vec::new();
         for (from, time) in holders.chain(producer) {
             match self.ask(from, salt, time).await {
@@ -220,7 +231,8 @@ mod tests {
     use tokio::net::TcpListener;
 
     const MODULE: &[u8] = b"a module";
-    const SERVERS: [&str; 6] = ["sound", "corrupt", "huge", "absent", "redirecting", "hanging"];
+    const SERVERS: [&str; 7] =
+        ["sound", "corrupt", "huge", "absent", "redirecting", "hanging", "cold"];
 
     /// Shard `n`'s producer and validator `n` are both the `n`-th of the servers.
     async fn sources() -> (Sources, TempDir) {
@@ -231,11 +243,23 @@ mod tests {
             .route("/corrupt/{name}", get(async || "another module"))
             .route("/huge/{name}", get(async || vec![0; LARGEST_MODULE + 1]))
             .route("/redirecting/{name}", get(async || Redirect::temporary("/sound/it")))
+            .route(
+                "/cold/{name}",
+                get(async || {
+                    tokio::time::sleep(Duration::from_secs(6)).await;
+                    MODULE
+                }),
+            )
             .route("/hanging/{name}", get(std::future::pending::<()>));
         tokio::spawn(lattice_api::serve(listener, router));
         let (urls, home) = (BTreeMap::from_iter((0..).zip(urls)), TempDir::new().unwrap());
         let settings = json!({ "producers": urls, "validators": urls }).to_string();
-        (Sources::new(home.path(), settings.as_bytes()).unwrap(), home)
+        (open(&home, &settings), home)
+    }
+
+    fn open(home: &TempDir, settings: &str) -> Sources {
+        fs::write(home.path().join(SETTINGS), settings).unwrap();
+        Sources::open(home.path()).unwrap().unwrap()
     }
 
     fn block(shard: u16) -> Block {
@@ -280,7 +304,7 @@ mod tests {
         });
         let (settings, home) =
             (json!({"producers": {"0": url}}).to_string(), TempDir::new().unwrap());
-        let sources = Sources::new(home.path(), settings.as_bytes()).unwrap();
+        let sources = open(&home, &settings);
         // As often as a node asks before it passes.
         for _ in 0..15 {
             if sources.fetch(&block, &[]).await.is_ok() {
@@ -300,6 +324,26 @@ mod tests {
             assert_eq!(sources.held().unwrap(), [block.salt]);
             sources.release(&block.salt).unwrap();
             assert_eq!(sources.held().unwrap(), []);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_producer_that_is_slow_to_answer_is_waited_for() {
+        let (sources, _home) = sources().await;
+        sources.fetch(&block(6), &[]).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_producer_that_is_added_to_the_settings_is_asked_without_a_restart() {
+        let (sources, home) = sources().await;
+        let path = home.path().join(SETTINGS);
+        let mut settings: serde_json::Value =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        settings["producers"]["9"] = settings["producers"]["0"].clone();
+        for text in [settings.to_string(), "half an edit".into()] {
+            fs::write(&path, text).unwrap();
+            sources.fetch(&block(9), &[]).await.unwrap();
+            sources.release(&block(9).salt).unwrap();
         }
     }
 
