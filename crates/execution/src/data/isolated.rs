@@ -106,7 +106,13 @@ impl IsolatedSource {
     /// A process that has run out of memory or files, or has a poisoned lock, fails for ever. That
     /// shows when it fails even on data that a new one has just stored.
     async fn second_opinion(&self, errand: &Errand, error: String) -> Result<Outcome, Death> {
-        let opinion = self.in_own_process(errand).await.unwrap_or(Ok(Err(error)))?;
+        let Some(opinion) = self.in_own_process(errand).await.transpose()? else {
+            // Where no second one opens, a new one can only take its place, if that costs no other call.
+            if let Ok(_alone) = self.company.try_write() {
+                self.shared.send_replace(None);
+            }
+            return Ok(Err(error));
+        };
         if opinion.is_ok()
             && let Ok(Err(error)) = self.in_shared_process(errand, self.company.read()).await
         {
@@ -136,7 +142,18 @@ impl IsolatedSource {
             why = errand.cancel.comes() => return Ok(Err(why)),
         };
         (errand.tell)(Progress::Asked);
-        process.make(&errand.call, &errand.cancel).await
+        let ended = process.make(&errand.call, &errand.cancel).await;
+        match (&ended, &errand.call) {
+            // It ends once its other calls have, so that none has to begin its time anew.
+            (Err(Death::Hang(_)), Call::Fetch(..)) => {
+                self.shared
+                    .send_if_modified(|shared| shared.take_if(|it| it.is(&process)).is_some());
+            }
+            // It could yet delete what the next fetch stores.
+            (Err(Death::Hang(_)), _) => process.end().await,
+            _ => {}
+        }
+        ended
     }
 
     async fn shared_process(&self) -> SourceProcess {

@@ -101,11 +101,11 @@ impl Opened {
     }
 }
 
-/// A call's process has ended before the call did.
+/// A call's process is of no more use.
 pub(super) enum Death {
-    /// For this call's hang.
+    /// This call hangs in it, until it is ended.
     Hang(String),
-    /// By any of its calls, or from outside.
+    /// It has been ended by any of its calls, or from outside.
     Unexplained(String),
 }
 
@@ -120,6 +120,10 @@ enum Order {
 }
 
 impl SourceProcess {
+    pub fn is(&self, other: &Self) -> bool {
+        self.0.same_channel(&other.0)
+    }
+
     pub fn has_ended(&self) -> bool {
         self.0.is_closed()
     }
@@ -144,10 +148,7 @@ impl SourceProcess {
                 answer.await
             }
         };
-        let Ok(answer) = answer else {
-            self.end().await;
-            return Err(Death::Hang(call.hang()));
-        };
+        let answer = answer.map_err(|_| Death::Hang(call.hang()))?;
         answer.unwrap_or_else(|_| Err(Death::Unexplained("its process had ended".into())))
     }
 }

@@ -1,7 +1,7 @@
 //! A data source's faults, in real processes and with the real ledger and planner.
 
 use crate::{
-    harness::{Net, read, signed, valid},
+    harness::{Net, read, signed, unable, valid},
     this_program,
 };
 use lattice_execution::{
@@ -40,7 +40,10 @@ impl DataSource for Fragile {
         let _index = self.index.lock().unwrap();
         match block.salt.0[0] {
             ABORTS => process::abort(),
-            POISONS_A_LOCK => panic!("a malformed header"),
+            POISONS_A_LOCK => {
+                fs::write("poisoned", "")?;
+                panic!("a malformed header")
+            }
             _ => Ok(fs::write(block.salt.to_string(), "")?),
         }
     }
@@ -174,10 +177,19 @@ pub fn data_that_keeps_ending_the_source_costs_no_other_block_even_if_the_store_
 }
 
 pub fn a_source_whose_lock_one_block_has_poisoned_is_replaced() {
-    let (mut me, good) = (Validator::start(false), [block(0, 0, SLOW), block(2, 0, SLOW)]);
-    me.submit(&[0, 1, 2].map(|slot| block(1, slot, POISONS_A_LOCK)));
-    me.submit(&good);
-    me.assert_reads(&good);
+    for locks_its_store in [false, true] {
+        let (mut me, good) =
+            (Validator::start(locks_its_store), [block(0, 0, SOUND), block(2, 0, SOUND)]);
+        let poison = block(1, 0, POISONS_A_LOCK);
+        me.submit(&[poison]);
+        me.until(|me| me.store.join("poisoned").exists());
+        // With only one process at a time, it could poison each new one first.
+        if locks_its_store {
+            me.height(1, &[0, 1, 2, 3].map(|id| unable(id, poison.reference())));
+        }
+        me.submit(&good);
+        me.assert_reads(&good);
+    }
 }
 
 pub fn a_release_that_hangs_is_ended_and_its_data_can_be_fetched_again() {
