@@ -7,8 +7,13 @@ use lattice_api::wire::word;
 use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks};
 use lattice_process::{Level, LogFormat};
 use lattice_protocol::{Block, Digest};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
+
+/// How the process that makes the checks ends. An executor's own exit is unlikely to give either.
+const PASSED: u8 = 200;
+const FAILED: u8 = 201;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -16,10 +21,10 @@ Examples:
   lattice check-executor
   lattice check-executor --shard 3 --units 5000000 --salt \"$(sha256sum < block | cut -c-64)\" --json
 
-It checks that results are equal however a run is cut, that calls are short, that the time which a
-lane would sign is the time that a run took, that the probe is steady, and that any data source
-fetches and releases data. It runs the executor's test block, or makes one up. A real block of up
-to a second shows more, so name one too, in the folder where a node would run.
+It checks that a worker starts soon, that results are equal however a run is cut, that calls are
+short, that the time which a lane would sign is the time that a run took, that the probe is steady,
+and that any data source fetches and releases data. It runs the executor's test block, or makes one
+up. A real block of up to a second shows more, so name one too, in the folder where a node would run.
 
 Exits 0 if all checks pass, and 1 if one fails.")]
 pub struct Args {
@@ -39,6 +44,8 @@ pub struct Args {
     output: Output,
     #[command(flatten)]
     worker: worker::Args,
+    #[arg(long, hide = true)]
+    as_child: bool,
 }
 
 #[derive(Serialize)]
@@ -56,7 +63,12 @@ pub fn run<E: Executor>(
         return served;
     }
     check_cpu_clocks()?;
-    let Args { salt, units, shard, slot, output, .. } = args;
+    if args.as_child {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    } else if let Placement::Worker = placement {
+        return check_in_a_child(args.output);
+    }
+    let Args { salt, units, shard, slot, output, as_child, .. } = args;
     let block = salt.zip(units).map(|(salt, units)| Block {
         shard,
         slot,
@@ -69,7 +81,20 @@ pub fn run<E: Executor>(
     let checks = check_contract(executor, worker, block)?;
     let passed = checks.iter().all(|check| check.passed);
     output.print(&Findings { passed, checks })?;
-    Ok(exit::answer(passed))
+    Ok(if as_child {
+        ExitCode::from(if passed { PASSED } else { FAILED })
+    } else {
+        exit::answer(passed)
+    })
+}
+
+/// Most checks call the executor directly, so its exit or crash would be theirs.
+fn check_in_a_child(output: Output) -> anyhow::Result<ExitCode> {
+    let status = worker::this_program().arg("--as-child").status()?;
+    if ![PASSED, FAILED].map(|code| Some(code.into())).contains(&status.code()) {
+        output.print(&Findings { passed: false, checks: vec![Checked::ended_with(status)] })?;
+    }
+    Ok(exit::answer(status.code() == Some(PASSED.into())))
 }
 
 impl fmt::Display for Findings {

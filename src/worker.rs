@@ -41,11 +41,17 @@ impl Args {
     }
 }
 
-pub fn command((format, level): Logs) -> Command {
+/// With the arguments of this process.
+pub fn this_program() -> Command {
     // This path leads to the node's own code even after an upgrade has replaced the file.
     let mut command = Command::new("/proc/self/exe");
     let mut words = env::args_os().filter(|word| word != "--");
     command.arg0(words.next().unwrap_or_default()).args(words);
+    command
+}
+
+pub fn command((format, level): Logs) -> Command {
+    let mut command = this_program();
     command.args([format!("--worker={format:?}"), format!("--worker-level={level}")]);
     command
 }

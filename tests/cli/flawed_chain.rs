@@ -26,9 +26,19 @@ fn compute(time: Duration) {
     while thread_cpu_time() < end {}
 }
 
+/// With the units that are done.
+struct Run(Chain, u64);
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if *FLAW == "long-drop" {
+            compute(Duration::from_millis(220));
+        }
+    }
+}
+
 impl Executor for Flawed {
-    /// With the units that are done.
-    type Run = (Chain, u64);
+    type Run = Run;
     const EVEN_UNITS: bool = true;
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
@@ -42,10 +52,10 @@ impl Executor for Flawed {
         if *FLAW == "process" {
             self.shared.advance(u64::from(process::id() % 10_007));
         }
-        Ok((self.shared, 0))
+        Ok(Run(self.shared, 0))
     }
 
-    fn advance(&mut self, (chain, done): &mut Self::Run, units: u64) -> Result<(), LocalError> {
+    fn advance(&mut self, Run(chain, done): &mut Self::Run, units: u64) -> Result<(), LocalError> {
         let dear_units = ((*done + units) / 200 - *done / 200) as u32;
         *done += units;
         match FLAW.as_str() {
@@ -53,9 +63,13 @@ impl Executor for Flawed {
             "shared-state" => *chain = self.shared,
             "sleep" => thread::sleep(Duration::from_micros(100 * units)),
             "uneven" => compute(Duration::from_millis(20) * dear_units),
+            "late-dear-unit" if (*done - units..*done).contains(&3333) => {
+                compute(Duration::from_millis(5))
+            }
             "hang" => compute(Duration::from_secs(3600)),
             "deadlock" => thread::sleep(Duration::MAX),
             "exit" => process::exit(0),
+            "exit-when-cut" if (units, *done) == (1, 500) => process::exit(0),
             "memory" => drop(black_box(vec![0_u8; Self::MEMORY_LIMIT as usize])),
             "panic" => panic!("division by zero"),
             _ => {}
@@ -65,7 +79,7 @@ impl Executor for Flawed {
         Ok(())
     }
 
-    fn result(&mut self, (chain, _): &Self::Run) -> Digest {
+    fn result(&mut self, Run(chain, _): &Self::Run) -> Digest {
         Workload.result(chain)
     }
 
@@ -74,6 +88,7 @@ impl Executor for Flawed {
         let repeats = match FLAW.as_str() {
             "empty-probe" => 0,
             "jittery-probe" => 1 + self.probes % 3,
+            "ageing-probe" => 1 + u64::from(self.probes > 500),
             "drifting-probe" => 1 + 7 * (self.probes / 200 % 2),
             _ => 1,
         };
@@ -115,5 +130,9 @@ impl DataSource for Files {
 }
 
 fn main() -> ExitCode {
+    let has = |flag| env::args().any(|word| word.starts_with(flag));
+    if *FLAW == "slow-start" && has("--worker=") {
+        thread::sleep(Duration::from_secs(31));
+    }
     lattice::main_with(Flawed::default)
 }

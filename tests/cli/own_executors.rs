@@ -19,7 +19,8 @@ fn program(example: &str) -> PathBuf {
 fn failures(example: &str, flaw: &str) -> Vec<Value> {
     let folder = Folder::new();
     let mut command = Command::new(program(example));
-    command.args(["check-executor", "--json", "--units=1000", "--salt", &"0".repeat(64)]);
+    let units = if flaw == "late-dear-unit" { "--units=5000" } else { "--units=1000" };
+    command.args(["check-executor", "--json", units, "--salt", &"0".repeat(64)]);
     let output = command.env("FLAW", flaw).current_dir(&folder.0).output().unwrap();
     let findings: Value = serde_json::from_slice(&output.stdout).unwrap();
     let mut failed = findings["checks"].as_array().unwrap().clone();
@@ -85,12 +86,21 @@ fn time_that_a_lane_would_not_count_is_named() {
 fn calls_that_are_long_or_never_return_are_named() {
     assert_found(&[
         ("long-begin", &[("calls", "`begin` took")]),
+        ("long-drop", &[("calls", "`drop` took")]),
+        ("late-dear-unit", &[("calls", "one unit took")]),
         ("hang", &[("calls", "call computed for over")]),
         ("deadlock", &[("calls", "call slept for over")]),
         ("panic", &[("calls", "panicked: division by zero")]),
         ("exit", &[("calls", "exit status: 0")]),
+        ("exit-when-cut", &[("calls", "exit status: 0")]),
         ("memory", &[("calls", "SIGABRT")]),
     ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_slow_start_is_named() {
+    assert_found(&[("slow-start", &[("start", "a worker took")])]);
 }
 
 #[test]
@@ -99,6 +109,7 @@ fn a_bad_probe_is_named() {
     assert_found(&[
         ("empty-probe", &[("probe", "a call takes")]),
         ("jittery-probe", &[("probe", "differs from the last")]),
+        ("ageing-probe", &[("probe", "a new executor")]),
         ("drifting-probe", &[("probe", "drift between")]),
     ]);
 }

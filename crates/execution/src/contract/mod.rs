@@ -16,23 +16,26 @@ use runs::Subject;
 use serde::Serialize;
 use std::{
     io,
-    process::Command,
+    process::{Command, ExitStatus},
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// How often the call that is under way is looked at.
 const LOOK: Duration = Duration::from_millis(100);
 /// What a worker's main thread usually has.
 const STACK_BYTES: usize = 8 << 20;
+/// After a crash, every shard's blocks wait for the lane's new worker, and they have a minute.
+const LONGEST_START: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Check {
+    Start,
     Fetch,
     Results,
     Calls,
@@ -63,6 +66,12 @@ fn breach<T>(found: String, remedy: &'static str) -> Result<T, Breach> {
 }
 
 impl Checked {
+    /// The executor has ended the process that made the checks.
+    pub fn ended_with(status: ExitStatus) -> Self {
+        let found = format!("the executor or its source ended the check's process with {status}");
+        Self::new(Check::Calls, breach(found, lane::DEADLY))
+    }
+
     fn new(check: Check, outcome: Outcome) -> Self {
         match outcome {
             Ok(found) => Self { check, passed: true, found, remedy: None },
@@ -81,17 +90,27 @@ pub fn check_contract<E: Executor>(
     worker: Option<impl Fn() -> Command + Send + 'static>,
     block: Option<Block>,
 ) -> io::Result<Vec<Checked>> {
+    let began = Instant::now();
     match worker.map(Isolated::start) {
         None => watch_checks(
             Stopwatch::new(executor(), CpuShare::FULL).watching_sleep()?,
             executor,
             block,
         ),
-        Some(Ok(lane)) => watch_checks(lane, executor, block),
+        Some(Ok(lane)) => {
+            let start = Checked::new(Check::Start, check_start(began.elapsed()));
+            Ok([vec![start], watch_checks(lane, executor, block)?].concat())
+        }
         Some(Err(error)) => {
             Ok(vec![Checked::new(Check::Calls, breach(error.to_string(), lane::DEADLY))])
         }
     }
+}
+
+fn check_start(time: Duration) -> Outcome {
+    let found = format!("a worker took {time:.1?} to start");
+    let remedy = "Start within 30 s, as by mapping the chain's state or leaving it to another process. After a crash, all shards wait for that.";
+    if time > LONGEST_START { breach(found, remedy) } else { Ok(found) }
 }
 
 fn watch_checks<E: Executor>(
@@ -124,7 +143,7 @@ fn watch_checks<E: Executor>(
 }
 
 fn check_all<E: Executor>(
-    [mut executor, another]: [E; 2],
+    [mut executor, mut another]: [E; 2],
     mut lane: impl Meter,
     block: Option<Block>,
     calls: &Calls,
@@ -141,8 +160,9 @@ fn check_all<E: Executor>(
         Some(Ok(subjects)) => {
             tell(Check::Results, runs::check_results(&subjects));
             tell(Check::Calls, runs::check_calls(&subjects));
+            let probe = probe::check(&mut executor, &mut another, calls);
             tell(Check::Timing, timing::check(another, &subjects[0].block, calls));
-            tell(Check::Probe, probe::check(&mut executor, calls));
+            tell(Check::Probe, probe);
         }
         Some(Err(breach)) => tell(Check::Calls, Err(breach)),
         None => {}

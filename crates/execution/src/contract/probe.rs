@@ -14,9 +14,12 @@ const LENGTHS: RangeInclusive<Duration> = Duration::from_micros(10)..=Duration::
 const MOST_JITTER: f64 = 1.3;
 /// Between the quickest and the slowest tenth of all calls.
 const MOST_DRIFT: f64 = 3.0;
+/// Between two executors that take turns, and so share the host's noise.
+const MOST_APART: f64 = 1.4;
+const COMPARED_STRETCHES: usize = 9;
 const UNSTEADY: &str = "Do exactly the same work at each call, on the same data, and let nothing pile up between calls.";
 
-pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
+pub fn check<E: Executor>(executor: &mut E, unused: &mut E, calls: &Calls) -> Outcome {
     let (mut times, mut spent) = (Vec::new(), Duration::ZERO);
     while times.len() < STRETCH || (spent < TIME && times.len() < MOST_CALLS) {
         let ((), call) = calls.make("probe", || executor.probe());
@@ -32,6 +35,7 @@ pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
         "a call takes {low:.1?} to {high:.1?}, and on a calm host differs from the last by {:.0}%",
         100.0 * (jitter - 1.0)
     );
+    let apart = apart([executor, unused], calls);
     if !LENGTHS.contains(&median) {
         let remedy = "Do about 50 µs of work like a block's, and pass its input and result through `std::hint::black_box`.";
         breach(format!("a call takes {median:.1?}"), remedy)
@@ -39,9 +43,27 @@ pub fn check(executor: &mut impl Executor, calls: &Calls) -> Outcome {
         breach(found, UNSTEADY)
     } else if high > low.mul_f64(MOST_DRIFT) {
         breach(format!("its calls drift between {low:.1?} and {high:.1?}"), UNSTEADY)
+    } else if apart > MOST_APART {
+        breach(
+            format!("its calls have come to differ {apart:.1} times from a new executor's"),
+            UNSTEADY,
+        )
     } else {
         Ok(found)
     }
+}
+
+fn apart<E: Executor>(mut pair: [&mut E; 2], calls: &Calls) -> f64 {
+    let mut ratios: [f64; COMPARED_STRETCHES] = std::array::from_fn(|_| {
+        let [one, other] = pair.each_mut().map(|executor| {
+            let times = (0..STRETCH).map(|_| calls.make("probe", || executor.probe()).1.computing);
+            times.min().unwrap_or_default()
+        });
+        one.div_duration_f64(other)
+    });
+    ratios.sort_by(f64::total_cmp);
+    let median = ratios[COMPARED_STRETCHES / 2];
+    median.max(median.recip())
 }
 
 /// The upper quartile of the ratios between calls in a row.

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{Executor, LocalError, Meter, RunState};
 use lattice_protocol::{Block, Digest};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const LONGEST_UNIT: Duration = Duration::from_millis(1);
 /// A lane promises to turn to a more urgent block within this time.
@@ -25,6 +25,8 @@ const UNEVENLY: Cut = |call, units| units / [997, 13, 101, 7][call as usize % 4]
 const COARSELY: Cut = |_, units| units / 4;
 /// A call's time is the least of so many runs, since an interrupt can lengthen any one.
 const TIMED_RUNS: usize = 3;
+/// In the search for the dearest unit.
+const PARTS: u64 = 64;
 
 /// A block, and what became of its runs.
 pub struct Subject {
@@ -131,8 +133,56 @@ impl<'a, E: Executor> Trial<'a, E> {
             RunState::Invalid => None,
             _ => Some(self.call("result", None, |run| Ok(executor.result(run)))?),
         };
-        Ok((result, self.lengths))
+        let Self { run, calls, mut lengths, .. } = self;
+        lengths.note("drop", calls.make("drop", || drop(run)).1.computing);
+        Ok((result, lengths))
     }
+
+    /// The time of each `step` units within `span`, of a run that has about so many `units`.
+    fn time_steps(
+        mut self,
+        executor: &mut E,
+        span: &Range<u64>,
+        step: u64,
+        units: u64,
+    ) -> Result<Lengths, Breach> {
+        let (stride, mut lengths) = (units.div_ceil(PARTS), Lengths::default());
+        for done in (0..span.start).step_by(stride as usize) {
+            self.advance(executor, stride.min(span.start - done))?;
+        }
+        for _ in span.clone().step_by(step as usize) {
+            let before = self.spent.computing;
+            self.advance(executor, step)?;
+            lengths.note("advance", self.spent.computing - before);
+        }
+        self.calls.make("drop", || drop(self.run));
+        Ok(lengths)
+    }
+}
+
+/// A dear unit is lost in a long call's mean, and units are too many to time each. So this cuts the
+/// slowest part of the run ever finer. `None` once that part is too short to hold one.
+fn dear_unit<E: Executor>(
+    executor: &mut E,
+    block: &Block,
+    units: u64,
+    calls: &Calls,
+) -> Result<Option<Duration>, Breach> {
+    let mut span = 0..units;
+    while !span.is_empty() {
+        let step = (span.end - span.start).div_ceil(PARTS);
+        let run =
+            |_| Trial::begin(executor, block, calls)?.time_steps(executor, &span, step, units);
+        let runs = (0..TIMED_RUNS).map(run).collect::<Result<Vec<_>, _>>()?;
+        let lengths = runs.into_iter().reduce(Lengths::least).unwrap_or_default();
+        let ((time, _), start) =
+            lengths.all().zip(span.step_by(step as usize)).max().unwrap_or_default();
+        if step == 1 || time <= LONGEST_UNIT {
+            return Ok((step == 1).then_some(time));
+        }
+        span = start..start + step;
+    }
+    Ok(None)
 }
 
 impl Subject {
@@ -189,8 +239,9 @@ impl Subject {
                 trial.finish(executor, COARSELY, units)?.0,
             ));
         }
-        let lengths = timed.into_iter().reduce(Lengths::least);
-        Ok(Self { block, name, results, lengths: lengths.expect("some runs are timed") })
+        let mut lengths = timed.into_iter().reduce(Lengths::least).expect("some runs are timed");
+        dear_unit(executor, &block, units, calls)?.inspect(|&time| lengths.note("advance", time));
+        Ok(Self { block, name, results, lengths })
     }
 }
 
