@@ -405,8 +405,8 @@ mod tests {
     fn handovers_that_a_continued_history_has_given_up_are_dropped_with_all_that_they_did() {
         let vectors = vectors();
         let anchor = Anchor::at(read::<ProvedVerdict>(&vectors["verdict"]).proof.finality, [1; 32]);
-        let kept = era_of(anchor.view);
-let continued = Genesis { anchors: vec![anchor], ..read(&vectors["genesis"]) };
+
+        let continued = Genesis { anchors: vec![anchor], ..read(&vectors["genesis"]) };
         for (has_books, first_news) in [(true, 6), (false, 0)] {
             let folder = TempDir::new().unwrap();
             let mut first = follower(&folder);
@@ -417,7 +417,8 @@ let continued = Genesis { anchors: vec![anchor], ..read(&vectors["genesis"]) };
             }
             let Follower { succession, books, .. } =
                 Follower::open(continued.clone(), first.books_path, false).unwrap();
-            assert_eq!((succession.current().era(), books.era), (kept, 0));
+            // Only the second is of a view after the anchor's.
+            assert_eq!((succession.current().era(), books.era), (1, 0));
             assert_eq!((books.next, books.first_news), (0, first_news));
         }
     }

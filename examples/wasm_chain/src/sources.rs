@@ -25,7 +25,7 @@ const HOLDERS_TIME: Duration = Duration::from_secs(3);
 const PRODUCERS_TIME: Duration = Duration::from_secs(30);
 /// The rests of an address that has sent over [`LARGEST_MODULE`] in vain for one module. Without them,
 /// the tries for one shard's bad data would take the line from all others.
-const REST_AFTER_WRONG_DATA: Duration = Duration::from_secs(20);
+const REST_AFTER_WRONG_DATA: Duration = Duration::from_secs(25);
 const REST_FOR_EACH_BROKEN_OFF_MB: Duration = Duration::from_millis(500);
 const UNFINISHED: &str = ".part";
 const UNSTORED: &str = "cannot store what it sent";

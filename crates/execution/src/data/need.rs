@@ -11,7 +11,7 @@ const STALLED_AFTER_US: u64 = 10_000_000;
 const LATEST_PASS_US: u64 = 20_000_000;
 /// A validator that is asked with less than this left cannot save the minute.
 const LEAST_WAIT_US: u64 = 10_000_000;
-/// One try in so many may be repeated in a new process. The first such comes before any pass.
+/// One try in so many may be repeated in a new process. So may the last before a pass.
 const TRIES_PER_DOUBT: u32 = 8;
 
 /// What the node's own troubles do to a fetch. None of that time is the source's.
@@ -35,6 +35,8 @@ pub(super) struct Need {
     pub has_passed: bool,
     pub holders: Vec<ValidatorId>,
     pub errors: u32,
+    /// How many fetches of other blocks had succeeded at the first.
+    fetched_before: u64,
     /// Whether it is fetched even for a duty that waits for spare time.
     is_worth_hedging: bool,
     /// More have run it than it takes to back it.
@@ -130,7 +132,11 @@ impl Need {
         }
     }
 
-    pub fn note_error(&mut self, now_us: u64) {
+    pub fn note_error(&mut self, now_us: u64, fetched: u64) {
+        if self.errors == 0 {
+            self.fetched_before = fetched;
+        }
+
         self.rests_until_us = now_us + back_off_us(self.errors);
         self.errors += 1;
         self.exhausted_us = (self.errors >= FEWEST_TRIES).then_some(now_us);
@@ -189,8 +195,11 @@ impl Need {
         self.wanted_us.is_some() && !self.holders.is_empty()
     }
 
-    pub fn doubts_source(&self) -> bool {
-        self.errors % TRIES_PER_DOUBT == FEWEST_TRIES - 2
+    /// A source that still brings other blocks works, and may have its reasons to spare this one's servers.
+    pub fn doubts_source(&self, fetched: u64, is_overdue: bool) -> bool {
+        let nth = self.errors + 1;
+        fetched == self.fetched_before
+            && (nth.is_multiple_of(TRIES_PER_DOUBT) || (is_overdue && nth == FEWEST_TRIES))
     }
 
     pub fn has_place(&self) -> bool {

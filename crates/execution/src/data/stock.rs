@@ -4,7 +4,11 @@ use super::{
     need::{Need, Progress, State},
     places::Places,
 };
-use crate::{Fault, LaneFigures, job::DATA_DUE_US, team::SILENCES_SHOWN};
+use crate::{
+    Fault, LaneFigures,
+    job::{DATA_DUE_US, overdue_before_us},
+    team::SILENCES_SHOWN,
+};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, DutyKind};
 use lattice_protocol::{Block, BlockRef, Digest, ValidatorId};
@@ -135,7 +139,7 @@ impl Stock {
                     let BlockRef { shard, slot, .. } = block;
                     tracing::warn!(shard, slot, %error, "could not fetch a block's data");
                 }
-                need.note_error(self.now_us);
+                need.note_error(self.now_us, self.figures.fetched);
                 self.drought.has_failed |= self.drought.is_trial(block);
                 self.figures.fetch_errors += 1;
             }
@@ -182,7 +186,10 @@ impl Stock {
             let is_free = self.is_listed && self.releasing != Some(need.salt);
             if need.try_begin(duty, is_free, self.places.of(duty.block.shard), self.now_us) {
                 self.kept.insert(need.salt, None);
-                let (holders, doubts_source) = (need.holders_for(self.me), need.doubts_source());
+                let is_overdue =
+                    duty.logged_us < overdue_before_us(self.now_us, self.agenda.height_us);
+                let doubts_source = need.doubts_source(self.figures.fetched, is_overdue);
+                let holders = need.holders_for(self.me);
                 actions.push(Action::Fetch { block: duty.block, holders, doubts_source });
             }
         }
