@@ -29,3 +29,4 @@ The limit on a call's sleep had also shrunk with the machine's ratio, so a disk 
 **Cost.** A node whose executor fails to build only after 2 s now runs and shows the fault `executor`, where it exited.
 
 **Left.** A single lane runs nothing while its worker starts, so a crash delays all shards by one start. `check-executor` therefore refuses a start of over 30 s. A start that hangs is ended only after five minutes.
+Hangs are limited in CPU time. On a host with a load of 250 to 400 on 32 cores, the hanging shard still took 71 and 109 s.

@@ -24,6 +24,9 @@ If such a crowd times out on a source that had been serving the backlog, those t
 | Lift the limit, and excuse a block that had seen a success | One that was first wanted after the last success was passed on |
 | The same for the whole backlog | Still a pass, until the excuse outlasted an empty queue and came before the next tries began |
 
+A second run of the 38 shards, on a host with a load of about 400 on 32 cores, still rejected 5 blocks. I kept no logs. The likely cause is that slow heights cut the wait to 15 s, which a test then showed.
+They no longer cut it below what the shard's last fetch needed (`slow_heights_leave_a_store_the_time_that_it_is_known_to_need`).
+
 **The planner** took each seat without an answer for a run of 3 s, so a slow store shut the door on idle lanes. Behind one stalled block it now assumes that of no other unanswered one.
 With 40 shards in log time, the longest wait fell from 35 to 24 s at 22 s, and from 65 to 57 s at 28 s.
 

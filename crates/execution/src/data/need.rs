@@ -1,7 +1,7 @@
 //! One block's data: whether it is wanted, and whether the source has had its time to bring it.
 
 use super::places::Shard;
-use crate::job::{FEWEST_TRIES, back_off_us, data_due_us, overdue_before_us};
+use crate::job::{DATA_DUE_US, FEWEST_TRIES, back_off_us, data_due_us, overdue_before_us};
 use lattice_ledger::{Ledger, OpenBlock, Vote};
 use lattice_planner::{Duty, Priority};
 use lattice_protocol::{Digest, ValidatorId};
@@ -180,11 +180,16 @@ impl Need {
     fn has_had_its_time(&self, duty: &Duty, height_us: u64, usual_us: u64) -> bool {
         let due_us = data_due_us(height_us);
         // Those who stand in for the dead are asked late, and a missing block needs their passes too.
-        // They cut the wait short only if that saves its minute, and nothing says that the data will come.
+        // That, or slow heights, cuts the wait short only if it saves the minute, and nothing says that
+        // the data will come.
         let last_us = duty.logged_us + due_us + LATEST_PASS_US;
         let left_us = last_us.saturating_sub(self.wanted_us.unwrap_or(0));
         let may_hurry = left_us >= LEAST_WAIT_US && !self.is_to_be_had;
-        let wait_us = if may_hurry { left_us.max(usual_us * 3 / 2).min(due_us) } else { due_us };
+        let wait_us = if may_hurry {
+            left_us.min(due_us).max(usual_us * 3 / 2).min(DATA_DUE_US)
+        } else {
+            DATA_DUE_US
+        };
         let was_overdue = |at_us| duty.logged_us < overdue_before_us(at_us, height_us);
         self.state != State::Held
             && (self.tried_us >= Some(wait_us) || self.exhausted_us.is_some_and(was_overdue))

@@ -456,3 +456,21 @@ fn a_source_that_hangs_shows_as_a_fault_and_one_that_is_only_late_does_not() {
         assert_eq!(me.stats.snapshot().fault, fault);
     }
 }
+
+#[test]
+fn slow_heights_leave_a_store_the_time_that_it_is_known_to_need() {
+    let mut me = Validator::of_four();
+    me.submit(block(0, 0));
+    let first = me.fetch();
+    me.wait(22);
+    me.assert_runs_after(first);
+    (0..10).for_each(|_| me.height(5500, &[]));
+    me.height(5500, &[Entry::Block(signed(block(0, 1)))]);
+    while me.stats.snapshot().awaiting_data == 0 {
+        me.height(5500, &[]);
+    }
+    let second = me.fetch();
+    (0..4).for_each(|_| me.height(5500, &[]));
+    assert_eq!(me.stats.snapshot().withheld, 0);
+    me.assert_runs_after(second);
+}
