@@ -1,21 +1,21 @@
 use super::{
     network::{Access, Network, Operator},
     public_file,
-    shown::Shown,
+    shown::{Fate, Shown},
 };
 use crate::{key_files::parse_reachable, keyring::KeyFiles, output::Output};
-use anyhow::bail;
 use lattice_api::client::ClientError;
-use lattice_protocol::Change;
+use lattice_protocol::{Change, ValidatorId};
 use lattice_testnet::tell;
-use std::{path::PathBuf, process::ExitCode};
+use serde::Serialize;
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lattice move 192.0.2.9:7600 --key alice.key
 
-It returns once the move has its height, which is under a minute away. From then the node may listen at
+It returns once the move is in force, which takes under a minute. From then the node may listen at
 the new address. The others keep to the old one until it answers there, so a wrong one does no harm.
 alice.pub gets the new address too.")]
 pub struct Args {
@@ -31,10 +31,17 @@ pub struct Args {
     output: Output,
 }
 
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Moved {
+    By(Box<Shown>),
+    Already { validator: ValidatorId, address: String },
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let keys = KeyFiles::beside(&args.key);
     keys.secrets()?;
-    let shown = args.access.run(async |network| {
+    let moved = args.access.run(async |network| {
         loop {
             let operator = Operator::find(&args.key, &network.succession)?;
             let validator = operator.validator;
@@ -48,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             network.refresh_until(|network| !network.is_rekeying(validator)).await?;
         }
     })?;
-    args.output.print(&shown)?;
+    args.output.print(&moved)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -57,7 +64,7 @@ async fn log_move(
     by: &Operator,
     keys: &KeyFiles,
     address: &str,
-) -> anyhow::Result<Shown> {
+) -> anyhow::Result<Moved> {
     let validator = by.validator;
     let present = &network.committee().genesis().validators[usize::from(validator)].address;
     let is_moving =
@@ -66,10 +73,23 @@ async fn log_move(
     if !is_moving && present == address {
         // An earlier run may have been interrupted, or others may have moved it.
         public_file::renew(keys, by, network, &changes);
-        bail!("validator {validator} is at {address} already");
+        return Ok(Moved::Already { validator, address: address.into() });
     }
     network.check_addresses(&changes)?;
     let motion = network.propose(by, changes, None).await?;
     public_file::renew(keys, by, network, &motion.changes);
-    Ok(network.show(&motion))
+    // Until then peers know only the old address, and the handover may need this node's vote.
+    network.refresh_until(|network| !matches!(network.fate(&motion), Fate::Pending(_))).await?;
+    Ok(Moved::By(Box::new(network.show(&motion))))
+}
+
+impl fmt::Display for Moved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::By(motion) => motion.fmt(f),
+            Self::Already { validator, address } => {
+                write!(f, "validator {validator} is at {address} already")
+            }
+        }
+    }
 }
