@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage in its data folder"
 
+      - alert: LatticeMissingVerdicts
+        expr: lattice_missing_verdicts > 0 and delta(lattice_missing_verdicts[5m]) >= 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch {{ $value }} old verdicts"
+
       - alert: LatticeSendErrors
         expr: increase(lattice_send_errors_total[2m]) > 0
         for: 5m
@@ -84,10 +91,10 @@ groups:
           summary: "The estimates of {{ $labels.instance }} are far from the others'"
 
       - alert: LatticeSlashed
-        expr: lattice_own_stake < max_over_time(lattice_own_stake[1h])
+        expr: lattice_own_slashes_total > min_over_time(lattice_own_slashes_total[1h])
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} lost stake in the last hour"
+          summary: "{{ $labels.instance }} was slashed in the last hour"
 
       - alert: LatticeFlagged
         expr: lattice_own_flag{flag!="slashed"} == 1

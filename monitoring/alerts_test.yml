@@ -16,7 +16,9 @@ tests:
       - series: 'lattice_own_headroom{job="lattice", instance="a"}'
         values: 1.5x10 1.3x20
       - series: 'lattice_own_stake{job="lattice", instance="a"}'
-        values: 100x10 90x20
+        values: 100x5 99x4 90x20
+      - series: 'lattice_own_slashes_total{job="lattice", instance="a"}'
+        values: 0x10 1x20
       - series: 'lattice_own_flag{job="lattice", instance="a", flag="absent"}'
         values: 0x10 1x20
       - series: 'lattice_lane_executions_total{job="lattice", instance="a"}'
@@ -139,7 +141,7 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {job: lattice, instance: a, severity: critical}
-            exp_annotations: {summary: a lost stake in the last hour}
+            exp_annotations: {summary: a was slashed in the last hour}
       - {alertname: LatticeFlagged, eval_time: 10m}
       - alertname: LatticeFlagged
         eval_time: 15m
@@ -263,3 +265,18 @@ tests:
         exp_alerts:
           - exp_labels: {job: lattice, severity: warning}
             exp_annotations: {summary: "Shards with a block that has waited for over 30 s: 1"}
+
+  # One node is still fetching its old verdicts, and the other is stuck.
+  - interval: 1m
+    input_series:
+      - series: 'lattice_missing_verdicts{job="lattice", instance="a"}'
+        values: 900-10x30
+      - series: 'lattice_missing_verdicts{job="lattice", instance="b"}'
+        values: 900-10x10 800x20
+    alert_rule_test:
+      - {alertname: LatticeMissingVerdicts, eval_time: 10m}
+      - alertname: LatticeMissingVerdicts
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: b, severity: warning}
+            exp_annotations: {summary: b cannot fetch 800 old verdicts}

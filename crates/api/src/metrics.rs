@@ -173,6 +173,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_quorum", "Validators in a quorum.", whole(rules.quorum() as u64)),
         ("lattice_slash_factor", "The network's slash_factor.", Some(rules.slash_factor.into())),
         ("lattice_own_stake", "This validator's stake, or NaN while the node catches up.", Some(own.map_or(f64::NAN, |own| own.stake as f64))),
+        ("lattice_own_slashes_total", "Verdicts that have slashed this operator.", own.and_then(|own| whole(own.slashes.into()))),
         ("lattice_own_ratio", "This machine's slowness against the reference machine.", own.and_then(|own| own.ratio_ppm).map(|ppm| f64::from(ppm) / 1e6)),
         ("lattice_own_headroom", "The factor from the worst recent reading to the bounds that the others' set.", status.margin.map(|margin| margin.headroom)),
         ("lattice_own_readings_total", "This operator's readings that counted as votes.", own.and_then(|own| whole(own.work.readings))),
