@@ -2,9 +2,13 @@
 
 use anyhow::{Context, anyhow};
 use lattice_protocol::text;
+use rustix::{
+    fs::{XattrFlags, fsetxattr, getxattr},
+    io::Errno,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    fs::{File, Metadata},
+    fs::File,
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
@@ -76,9 +80,9 @@ pub fn create_json(path: &Path, mode: u32, value: &impl Serialize) -> anyhow::Re
 }
 
 /// The file appears whole or not at all, and never replaces one: a key that is overwritten is lost
-/// for good. It gets the owner, group and mode of `model`, if any.
+/// for good. It gets the owner, group, mode and ACL of `model`, if any.
 pub fn create_json_for(
-    model: Option<&Metadata>,
+    model: Option<&Path>,
     path: &Path,
     mode: u32,
     value: &impl Serialize,
@@ -95,7 +99,7 @@ pub fn replace_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let replace = || -> io::Result<()> {
         let (path, model) = (path.canonicalize()?, path.metadata()?);
         let draft = |owner| draft_json(owner, &path, model.mode(), value);
-        draft(Some(&model)).or_else(|_| draft(None))?.persist(&path)?;
+        draft(Some(&path)).or_else(|_| draft(None))?.persist(&path)?;
         sync_folder(&path)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
@@ -103,7 +107,7 @@ pub fn replace_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 
 /// A durable file beside `path`, which is deleted unless it is given a name.
 fn draft_json(
-    model: Option<&Metadata>,
+    model: Option<&Path>,
     path: &Path,
     mode: u32,
     value: &impl Serialize,
@@ -111,12 +115,25 @@ fn draft_json(
     let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
     let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
     if let Some(model) = model {
-        // Only root can give a file to any group, and a group without rights does not matter.
-        let group = (model.mode() & 0o070 != 0).then(|| model.gid());
-        fchown(&draft, Some(model.uid()), group)?;
-        draft.as_file().set_permissions(model.permissions())?;
+        copy_rights(model, draft.as_file())?;
     }
     writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
     draft.as_file().sync_all()?;
     Ok(draft)
+}
+
+fn copy_rights(model: &Path, file: &File) -> io::Result<()> {
+    const ACL: &str = "system.posix_acl_access";
+    const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
+    let rights = model.metadata()?;
+    // Only root can give a file to any group, and a group without rights does not matter.
+    let group = (rights.mode() & 0o070 != 0).then(|| rights.gid());
+    fchown(file, Some(rights.uid()), group)?;
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    match getxattr(model, ACL, &mut acl[..]) {
+        // This sets the mode too.
+        Ok(len) => Ok(fsetxattr(file, ACL, &acl[..len], XattrFlags::empty())?),
+        Err(Errno::NODATA | Errno::NOTSUP) => file.set_permissions(rights.permissions()),
+        Err(other) => Err(other.into()),
+    }
 }

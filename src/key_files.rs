@@ -43,11 +43,7 @@ fn check_version(path: &Path, version: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn write_secret(
-    path: &Path,
-    secret: &Secret,
-    model: Option<&fs::Metadata>,
-) -> anyhow::Result<()> {
+pub fn write_secret(path: &Path, secret: &Secret, model: Option<&Path>) -> anyhow::Result<()> {
     files::create_json_for(
         model,
         path,

@@ -145,7 +145,7 @@ impl KeyFiles {
 
     /// With the key file's rights, so that a service can read what root has written.
     fn write(&self, path: &Path, secret: &Secret) -> anyhow::Result<()> {
-        key_files::write_secret(path, secret, Some(&fs::metadata(&self.0)?))
+        key_files::write_secret(path, secret, Some(&self.0))
     }
 }
 
@@ -218,6 +218,24 @@ mod tests {
 
         fs::hard_link(&kept, deploy.path().join("c.key")).unwrap();
         assert!(keys.check_replaceable().unwrap_err().to_string().contains("hard link"));
+    }
+
+    #[test]
+    fn a_new_key_is_lent_to_whom_the_old_one_was() {
+        use rustix::fs::{XattrFlags, getxattr, setxattr};
+        const NAME: &str = "system.posix_acl_access";
+        let folder = tempfile::tempdir().unwrap();
+        let keys = KeyFiles::beside(&folder.path().join("a.key"));
+        key_files::write_secret(&keys.0, &Secret::generate(), None).unwrap();
+        // What `setfacl -m u:ID:r` leaves: a version, and then each entry's tag, rights and id.
+        let (id, none) = (rustix::process::geteuid().as_raw(), u32::MAX);
+        let words = [2, 0x4_0001, none, 0x4_0002, id, 0x4, none, 0x4_0010, none, 0x20, none];
+        let acl = words.map(u32::to_le_bytes).concat();
+        setxattr(&keys.0, NAME, &acl, XattrFlags::empty()).unwrap();
+        keys.write(&keys.next_file(), &Secret::generate()).unwrap();
+        let mut copied = [0; 44];
+        getxattr(keys.next_file(), NAME, &mut copied).unwrap();
+        assert_eq!(copied[..], acl);
     }
 
     #[test]
