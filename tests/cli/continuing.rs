@@ -98,3 +98,29 @@ async fn taking_the_new_file_wipes_no_other_seat_s_record_and_leaves_a_way_back(
     homes.until(0, holds).await;
     homes.decide(2).await;
 }
+
+#[tokio::test]
+async fn nodes_whose_moves_were_lost_go_on_once_the_genesis_file_has_their_addresses() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm ?/*.signed*");
+    let start_elsewhere = async |homes: &mut Homes| {
+        for node in 0..3 {
+            homes.start_with(node, &["--listen", &homes.address(10 + node).to_string()]);
+            homes.until(node, async |api| Some(api.status().await.is_ok())).await;
+        }
+    };
+    start_elsewhere(&mut homes).await;
+    homes.folder.says(&continuing(&homes, 0..3), 2, "hears only 1 of the 3");
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("sed -i s/:760/:761/ genesis.json");
+    start_elsewhere(&mut homes).await;
+    homes.folder.run(&continuing(&homes, 0..3), 0);
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("mv next.json genesis.json");
+    (0..3).for_each(|node| homes.init(node));
+    start_elsewhere(&mut homes).await;
+    homes.serve(1).await;
+    homes.decide(2).await;
+}

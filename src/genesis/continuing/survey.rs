@@ -145,7 +145,7 @@ impl Survey {
             (heard < up).then(|| {
                 format!(
                     "{node} hears only {heard} of the {up} validators that are up, itself included: \
-                     check that it can reach them at the addresses that it knows"
+                     check its link, and write the present address of any that has moved into the genesis file"
                 )
             })
         })

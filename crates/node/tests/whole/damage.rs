@@ -122,3 +122,10 @@ async fn a_backup_gives_back_what_it_has_though_later_verdicts_are_lost_everywhe
         assert!((0..count).all(|sequence| cluster.node(node).archive().get(sequence).is_ok()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays behind")]
+async fn known_issue_a_backup_s_node_catches_up_though_its_next_verdict_is_lost_everywhere() {
+    let (cluster, _) = restored_from_a_backup(&[DataFile::Verdicts], 100, 2).await;
+    assert!(cluster.node(0).is_ready(), "it stays behind");
+}
