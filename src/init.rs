@@ -1,6 +1,6 @@
 use crate::{
     config::{Config, Sources},
-    data_folder, node, signing_record,
+    data_folder, lending, node, signing_record,
 };
 use anyhow::{anyhow, ensure};
 use lattice_node::{Begun, NodeError, check_history, has_begun_in, init_record};
@@ -61,15 +61,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })?;
     ensure!(!has_begun_in(folder, &genesis)?, refusal(Begun::Stored));
 
-    let _held = FolderDisk::open(&config.data)?;
-    let record = Arc::new(signing_record::open_for_command(&config, &path)?);
-    signing_record::leave_earlier_history(&record, &genesis)?;
-    init_record(record, &genesis, seat.unwrap_or(NO_SEAT))?.map_err(refusal)?;
-    let (who, flags) = match owner {
-        Some(Owner { validator, .. }) => {
-            label_folder(&config.data, owner)?;
-            (format!("Validator {validator}"), "the same flags")
-        }
+    lending::for_the_node((&config.data, &path), || {
+        let _held = FolderDisk::open(&config.data)?;
+        let record = Arc::new(signing_record::open_for_command(&config, &path)?);
+        signing_record::leave_earlier_history(&record, &genesis)?;
+        init_record(record, &genesis, seat.unwrap_or(NO_SEAT))?.map_err(refusal)?;
+        Ok(owner.map_or(Ok(()), |_| label_folder(&config.data, owner))?)
+    })?;
+    let (who, flags) = match seat {
+        Some(validator) => (format!("Validator {validator}"), "the same flags"),
         None => ("This key, if peers know it to have a seat,".into(), "the same flags and --join"),
     };
     writeln!(

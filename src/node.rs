@@ -6,6 +6,7 @@ use crate::{
     keyring::KeyFiles,
     roster::Watcher,
     signing_record,
+    starting_key::seated_spare,
     upgrade::{self, Upgrade},
     worker::{self, Placement},
 };
@@ -17,7 +18,7 @@ use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
-    DataFile, Disk, FolderDisk, Known, Owner, SigningFile, StoredSuccession, label_folder,
+    DataFile, Disk, FolderDisk, Known, NO_SEAT, Owner, SigningFile, StoredSuccession, label_folder,
 };
 use std::{
     io::{self, Write},
@@ -114,9 +115,10 @@ pub fn run<E: Executor>(
                 (Client::new(&format!("http://{}", config.api)), KeyFiles::beside(&config.key));
             tokio::spawn(upgrade::signal::withdraw(node, keys, *committee.id()));
         }
-        let disk = Arc::new(FolderDisk::open(&config.data)?);
+        let disk = FolderDisk::open(&config.data)?;
         upgrade::ratchet::advance(&config.data)?;
         let signing = Arc::new(signing_record::open(&config, committee.id(), &record)?);
+        let disk = Arc::new(disk.with_record(signing.path()));
         signing_record::leave_earlier_history(&signing, &committee)?;
         let (data, record) = (std::path::absolute(&config.data)?, signing.path().display());
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
@@ -134,10 +136,23 @@ pub fn run<E: Executor>(
             TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
-        let (folder, record) = (disk.clone(), signing.clone());
-        let found =
-            find_seat(&committee, &secret, folder, record, &mut *socket, rand::random()).await?;
-        let me = found.succession.seat_of(&key).expect("it returns once the key has a seat");
+        let mut seek = async |secret: &Secret| {
+            let (folder, record) = (disk.clone(), signing.clone());
+            find_seat(&committee, secret, folder, record, &mut *socket, rand::random()).await
+        };
+        let sought = tokio::select! {
+            found = seek(&secret) => Ok(found?),
+            spare = seated_spare(&secrets[1..], &committee, disk.clone()) => Err(spare),
+        };
+        let (found, secret) = match sought {
+            Ok(found) => (found, secret),
+            Err(spare) => {
+                tracing::warn!(key = %spare.signing_key(), "the named key has no seat, and one beside it has");
+                (seek(&spare).await?, spare)
+            }
+        };
+        let me = found.succession.seat_of(&secret.signing_key());
+        let me = me.expect("it returns once the key has a seat");
         let owner = Owner { network: *committee.id(), validator: me };
         owner.check(&*disk)?;
         label_folder(&config.data, Some(owner))?;
@@ -188,14 +203,20 @@ pub fn load_keys_and_genesis(config: &Config) -> anyhow::Result<(Vec<Secret>, Ar
     Ok((secrets, committee))
 }
 
-/// The latest committee that the data folder or the signing record knows of, and the folder's seat
-/// if both have lost later ones.
+/// What the data folder and the signing record say.
+struct Memory {
+    latest: Arc<Committee>,
+    /// The folder's, if both have lost later committees.
+    seat: Option<ValidatorId>,
+    names_a_seat: bool,
+}
+
 fn consult_folder(
     (config, record): (&Config, &Path),
     genesis: &Arc<Committee>,
     secrets: &[Secret],
     may_write: bool,
-) -> anyhow::Result<(Arc<Committee>, Option<ValidatorId>)> {
+) -> anyhow::Result<Memory> {
     let (folder, ownership) = data_folder::inspect(config, genesis)?;
     check_history(genesis, folder.clone())?;
     // The index spares an old network's node from reading every handover, but opening it writes.
@@ -217,7 +238,8 @@ fn consult_folder(
     if config.join || seat.or(data_folder::seat_in(&committee, secrets)).is_some() {
         data_folder::check_seat((config, record), (&folder, &ownership), &committee, secrets)?;
     }
-    Ok((committee, seat))
+    let names_a_seat = ownership.validator.or(signer).is_some_and(|seat| seat != NO_SEAT);
+    Ok(Memory { latest: committee, seat, names_a_seat })
 }
 
 /// The key to start with, and the socket to listen on. Any key that the seat has had will do, since
@@ -225,7 +247,7 @@ fn consult_folder(
 fn place(
     config: &Config,
     genesis: &Committee,
-    (known, seat_of_folder): (Arc<Committee>, Option<ValidatorId>),
+    Memory { latest: known, seat: seat_of_folder, names_a_seat }: Memory,
     secrets: &[Secret],
 ) -> anyhow::Result<(Secret, SocketAddr)> {
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
@@ -234,7 +256,10 @@ fn place(
         tracing::warn!("the data folder has lost the handover that names this key: asking peers");
         Some((&secrets[0], seat))
     };
-    if let Some((secret, me)) = secrets.iter().find_map(seat_of).or_else(recalled) {
+    // A newcomer's other keys may be of a past tenure, so they wait for `seated_spare`.
+    let is_newcomer = config.join && config.listen.is_some() && !names_a_seat;
+    let candidates = if is_newcomer { &secrets[..1] } else { secrets };
+    if let Some((secret, me)) = candidates.iter().find_map(seat_of).or_else(recalled) {
         let advertised = || {
             let member = known.member(me).or(genesis.member(me));
             let member = member.with_context(|| format!("seat {me} has no address: give --listen"));

@@ -3,7 +3,7 @@ use crate::{
     data_folder::recognise,
     genesis,
     keyring::KeyFiles,
-    signing_record,
+    lending, signing_record,
 };
 use anyhow::{bail, ensure};
 use lattice_protocol::{Committee, Secret};
@@ -56,12 +56,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
-    let folder = FolderDisk::open(&config.data)?;
-    let aside = folder.set_history_aside(&config.data)?;
-    // The record goes last: without it, an interrupted reset would leave a node that may misvote.
-    // It keeps the history that it names, so that `init` can still begin a later one.
-    let history = SigningFile::signer(&path)?.map_or(*genesis.history(), |(history, _)| history);
-    lattice_node::reset(Arc::new(record), &history, me)?;
+    let aside = lending::for_the_node((&config.data, &path), || {
+        let folder = FolderDisk::open(&config.data)?;
+        let aside = folder.set_history_aside(&config.data)?;
+        // The record goes last: without it, an interrupted reset would leave a node that may misvote.
+        // It keeps the history that it names, so that `init` can still begin a later one.
+        let history =
+            SigningFile::signer(&path)?.map_or(*genesis.history(), |(history, _)| history);
+        lattice_node::reset(Arc::new(record), &history, me)?;
+        Ok(aside)
+    })?;
     let (aside, path, network) = (aside.display(), path.display(), genesis.id());
     writeln!(
         io::stdout(),

@@ -10,6 +10,7 @@ mod help;
 mod holds;
 mod init;
 mod judge;
+mod operators;
 mod outdated;
 mod own_executors;
 mod races;

@@ -1,4 +1,4 @@
-//! Watches the free space of a validator's or follower's data folder. A full disk stops the process.
+//! Watches the free space of a data folder, and beside a signing record. A full disk stops the process.
 
 use crate::wire::DiskSpace;
 use lattice_store::{Archive, Space};
@@ -29,14 +29,14 @@ async fn watch(archive: Archive, latest: watch::Sender<Option<DiskSpace>>) {
     let mut warned_at = None;
     loop {
         let archive = archive.clone();
-        let measure = move || Some(judge(archive.disk_space()?, archive.disk_bytes().ok()?));
-        let space = tokio::task::spawn_blocking(measure).await.ok().flatten();
+        let measured = tokio::task::spawn_blocking(move || measure(&archive)).await;
+        let (space, holds) = measured.ok().flatten().unzip();
         latest.send_replace(space);
         if let Some(space @ DiskSpace { free_bytes, reserve_bytes, .. }) = space {
             match space.warning() {
                 Some(warning) if warned_at.is_none_or(|before| free_bytes < before / 2) => {
                     warned_at = Some(free_bytes);
-                    tracing::warn!(free_bytes, "{warning}");
+                    tracing::warn!(free_bytes, holds, "{warning}");
                 }
                 None if warned_at.take_if(|_| free_bytes > reserve_bytes / 4 * 5).is_some() => {
                     tracing::info!(free_bytes, "the disk has room again");
@@ -46,6 +46,14 @@ async fn watch(archive: Archive, latest: watch::Sender<Option<DiskSpace>>) {
         }
         tokio::time::sleep(MEASURED_EVERY).await;
     }
+}
+
+/// The data folder's disk, unless only the signing record's is short of room. Also says which it is.
+fn measure(archive: &Archive) -> Option<(DiskSpace, &'static str)> {
+    let data = archive.disk_space().zip(archive.disk_bytes().ok());
+    let data = data.map(|(space, bytes)| (judge(space, bytes), "data folder"));
+    let record = archive.record_space().map(|space| (judge(space, 0), "signing record"));
+    [data, record].into_iter().flatten().find(|(space, _)| space.warning().is_some()).or(data)
 }
 
 /// A busy network fills a disk sooner, and has a larger folder. So the reserve grows with that.

@@ -164,6 +164,11 @@ impl Archive {
         self.0.flushed.tree.0.space()
     }
 
+    /// Of the one that holds the signing record, if the data folder was told of it.
+    pub fn record_space(&self) -> Option<Space> {
+        self.0.flushed.tree.0.record_space()
+    }
+
     pub fn len(&self) -> u64 {
         self.0.tail.read().frontier.size()
     }

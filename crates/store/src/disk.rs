@@ -78,4 +78,8 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn space(&self) -> Option<Space> {
         None
     }
+    /// The same of the file system that holds the node's signing record.
+    fn record_space(&self) -> Option<Space> {
+        None
+    }
 }

@@ -9,11 +9,12 @@ pub use view::{FolderView, Ownership};
 
 use crate::{DataFile, Disk, Owner, Space, StoreError};
 use label::{FolderLabel, LABEL};
+use rustix::fs::{StatVfs, fstatvfs, statvfs};
 use std::{
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 const LOCK: &str = "lock";
@@ -22,6 +23,7 @@ const LOCK: &str = "lock";
 pub struct FolderDisk {
     files: Vec<File>,
     label: Option<Owner>,
+    record: Option<PathBuf>,
     /// The kernel releases it however the process ends, so it is never stale.
     _lock: File,
 }
@@ -51,7 +53,12 @@ impl FolderDisk {
         for folder in [path, &path.join("..")] {
             sync_names(folder).map_err(unusable)?;
         }
-        Ok(Self { files, label: FolderLabel::read(path).owner(), _lock: lock })
+        Ok(Self { files, label: FolderLabel::read(path).owner(), record: None, _lock: lock })
+    }
+
+    /// Names the node's signing record, whose volume is then measured too.
+    pub fn with_record(self, record: &Path) -> Self {
+        Self { record: Some(record.into()), ..self }
     }
 }
 
@@ -100,12 +107,19 @@ impl Disk for FolderDisk {
     }
 
     fn space(&self) -> Option<Space> {
-        let system = rustix::fs::fstatvfs(&self.files[DataFile::Verdicts as usize]).ok()?;
-        let [free_bytes, total_bytes] =
-            [system.f_bavail, system.f_blocks].map(|blocks| blocks.saturating_mul(system.f_frsize));
-        // One without a limit, such as ramfs, has no size.
-        (total_bytes > 0).then_some(Space { free_bytes, total_bytes })
+        space_of(&fstatvfs(&self.files[DataFile::Verdicts as usize]).ok()?)
     }
+
+    fn record_space(&self) -> Option<Space> {
+        space_of(&statvfs(self.record.as_ref()?).ok()?)
+    }
+}
+
+fn space_of(system: &StatVfs) -> Option<Space> {
+    let [free_bytes, total_bytes] =
+        [system.f_bavail, system.f_blocks].map(|blocks| blocks.saturating_mul(system.f_frsize));
+    // One without a limit, such as ramfs, has no size.
+    (total_bytes > 0).then_some(Space { free_bytes, total_bytes })
 }
 
 #[cfg(test)]
