@@ -1,9 +1,13 @@
 //! A node whose files rot, while it runs or while it is down.
 
 use crate::cluster::{Cluster, pass};
-use lattice_node::anchor_in;
-use lattice_store::{DataFile, Disk};
-use std::{sync::Arc, time::Duration};
+use lattice_node::{Message, Tap, anchor_in};
+use lattice_protocol::{Change, Digest, ValidatorId, VoteKind};
+use lattice_store::{DataFile, Disk, MemoryDisk};
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_needed_for_a_quorum_votes_on_and_mends_every_file() {
@@ -128,4 +132,67 @@ async fn a_backup_gives_back_what_it_has_though_later_verdicts_are_lost_everywhe
 async fn known_issue_a_backup_s_node_catches_up_though_its_next_verdict_is_lost_everywhere() {
     let (cluster, _) = restored_from_a_backup(&[DataFile::Verdicts], 100, 2).await;
     assert!(cluster.node(0).is_ready(), "it stays behind");
+}
+
+/// Sends out the folder as it is at each finalize vote, with that vote's header.
+struct AtFinalizeVotes(Arc<MemoryDisk>, mpsc::Sender<(Digest, MemoryDisk)>);
+
+impl Tap for AtFinalizeVotes {
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        if let Message::Ordering(lattice_ordering::Message::Vote(vote)) = &message
+            && vote.ballot.kind == VoteKind::Finalize
+        {
+            _ = self.1.send((vote.ballot.header, self.0.copy()));
+        }
+        vec![(to, message)]
+    }
+}
+
+/// All that is left if the power then fails, and the serving node's folder and every record are lost.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the anchor drops it")]
+async fn known_issue_a_voter_s_folder_alone_keeps_what_another_node_has_just_served() {
+    let (mut cluster, (sender, folders)) = (Cluster::started(4), mpsc::channel());
+    for node in 1..4 {
+        pass(10).await;
+        cluster.kill(node);
+        let tap = AtFinalizeVotes(cluster.machines[node].disk.clone(), sender.clone());
+        cluster.start(node, Some(Box::new(tap)));
+    }
+    pass(10).await;
+    let mut heights = cluster.node(0).subscribe();
+    cluster.submit_round();
+    let served = loop {
+        let header = heights.recv().await.unwrap().header;
+        if header.verdict_count > 0 {
+            break header;
+        }
+    };
+    for (_, folder) in folders.try_iter().filter(|(header, _)| *header == served.digest()) {
+        for seed in 0..8 {
+            let anchor = anchor_in(&cluster.committee, Arc::new(folder.crash(seed)), [0; 32]);
+            assert!(
+                anchor.unwrap().unwrap().last_header().verdict_count > 0,
+                "the anchor drops it"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the log halts")]
+async fn known_issue_a_bare_quorum_finds_a_node_that_has_moved_before_its_move_is_in_force() {
+    let mut cluster = Cluster::started(1);
+    pass(5).await;
+    cluster.kill(3);
+    cluster.propose(1, vec![Change::Address { validator: 1, address: "moved:1".into() }]).await;
+    cluster.kill(1);
+    cluster.machines[1].address = Some("moved:1".into());
+    cluster.start(1, None);
+    pass(120).await;
+    assert!(cluster.node(1).is_ready(), "the log halts");
 }
