@@ -228,6 +228,18 @@ impl Link {
         }
     }
 
+    /// Call it before sending a question that is repeated until it is answered. It leaves out the
+    /// copies that would only lengthen a full queue.
+    pub fn thin_out_questions(&mut self, to: &mut Vec<ValidatorId>) {
+        to.retain(|&peer| self.is_peer(peer));
+        self.routes.thin_out_questions(to, self.now);
+    }
+
+    /// Call it before causing so many datagrams that could wait. False while they would join a full queue.
+    pub fn may_add(&mut self, datagrams: usize, now: Instant) -> bool {
+        self.routes.may_add(datagrams, now)
+    }
+
     /// Sends with [`Priority::Own`].
     pub fn send(&mut self, to: &[ValidatorId], message: Bytes, socket: &mut dyn Socket) {
         self.send_with(Priority::Own, to, message, socket);

@@ -29,6 +29,8 @@ const MISSED_CHECKS: Limit = Limit::per_second(3);
 const MOST_TO_ONE_WITNESS: usize = WINDOW as usize / 2;
 /// A long train is cut into about so many runs, each for one witness and one system call.
 const RUNS: usize = 256;
+/// About what the shortest train takes, with its questions and answers.
+const LEAST_DATAGRAMS: usize = 180;
 
 pub struct Uplink {
     rng: StdRng,
@@ -119,7 +121,7 @@ impl Link {
     pub(crate) fn tend_uplink(&mut self, socket: &mut dyn Socket) {
         let (burst, rate, now) = (self.pacer.largest_burst, self.pacer.rate, self.now);
         match self.uplink.sounding.take() {
-            None if self.uplink.is_due(burst, rate, now) => {
+            None if self.uplink.is_due(burst, rate, now) && self.may_add(LEAST_DATAGRAMS, now) => {
                 self.uplink.sounded_burst = self.uplink.sounded_burst.max(burst);
                 let most_length =
                     self.possible_witnesses().len().min(WITNESSES) * MOST_TO_ONE_WITNESS;

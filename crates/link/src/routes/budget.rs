@@ -37,7 +37,7 @@ impl Need {
     }
 }
 
-fn share_of_one(validators: usize) -> Limit {
+pub fn share_of_one(validators: usize) -> Limit {
     let per_second = LEAST.max(FOR_ALL / validators as f64);
     Limit { per_second, at_once: per_second * SAVED_SECONDS }
 }

@@ -63,6 +63,11 @@ impl Check {
         (self.is_wanted, self.tries, self.tried) = (false, self.tries + 1, Some(now));
     }
 
+    /// Ends it with no result.
+    pub fn abandon(&mut self) {
+        (self.is_wanted, self.tries) = (false, 0);
+    }
+
     pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
         if self.tries > 0 {
             self.clean = if self.tries == 1 { self.clean.saturating_add(1) } else { 0 };

@@ -2,11 +2,13 @@
 //!
 //! Now and then a datagram is stamped, and its receiver echoes it. A peer that leaves a few stamps
 //! unanswered is *silent*. Detours to it are found by asking neighbours (`search.rs`), and are kept
-//! while echoes come back and the direct path stays far worse (`slow.rs`). Nothing is spent on a peer that nobody sends to, and little on all the
-//! others together (`budget.rs`).
+//! while echoes come back and the direct path stays far worse (`slow.rs`). Nothing is spent on a peer
+//! that nobody sends to, and little on all the others together (`budget.rs`), least of all while
+//! echoes come late (`crowding.rs`).
 
 mod budget;
 mod check;
+mod crowding;
 mod hedge;
 mod pinging;
 mod roll_call;
@@ -20,6 +22,7 @@ use super::frame::{Control, MAX_RELAYS, Path};
 use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
 use budget::{Budget, DETOUR_CHECK, IDLE_CHECK, Need};
 use check::{Check, is_within};
+use crowding::{Crowding, EXCHANGE};
 use hedge::Sample;
 use lattice_protocol::{Seats, ValidatorId};
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -61,6 +64,8 @@ struct Peer {
     raced: Option<Instant>,
     looked_up: Option<Instant>,
     sent_to: Option<Instant>,
+    /// When it was last sent a question, unless it has been heard since.
+    questioned: Option<Instant>,
     heard_directly: Option<Instant>,
     /// The reverse of the way by which it was last heard, if no direct datagram came just before.
     way_back: Option<(Path, Instant)>,
@@ -114,6 +119,7 @@ pub struct Routes {
     budget: Budget,
     /// For checks that may be left out. They must not use up what a search needs.
     idle_budget: Budget,
+    crowding: Crowding,
     ways: Ways,
     search: Search,
     errands: Vec<Errand>,
@@ -142,6 +148,7 @@ impl Routes {
             silent_in_a_row: 0,
             budget: Budget::new(seats.count()),
             idle_budget: Budget::new(seats.count()),
+            crowding: Crowding::new(seats.count()),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),
@@ -155,6 +162,7 @@ impl Routes {
         self.peers.resize_with(seats.id_space(), Peer::default);
         self.budget.share_among(seats.count());
         self.idle_budget.share_among(seats.count());
+        self.crowding.share_among(seats.count());
         for leaver in old.ids().filter(|&id| !seats.contains(id)) {
             self.peers[usize::from(leaver)] = Peer::default();
             for set in [&mut self.checking, &mut self.silent, &mut self.slow, &mut self.stirring] {
@@ -220,7 +228,7 @@ impl Routes {
             Some(detour) => (detour.relays.clone(), &mut detour.check),
             None => (Path::new(), &mut state.direct),
         };
-        let is_checked = check.is_due(now);
+        let is_checked = check.is_due(now) && self.crowding.allows(relays.len() + 1, now);
         if is_checked && is_silent && relays.is_empty() {
             check.tried = Some(now);
         } else if is_checked {
@@ -266,6 +274,7 @@ impl Routes {
     pub fn heard(&mut self, peer: ValidatorId, relays: &[ValidatorId], now: Instant) {
         let is_silent = self.silent.contains(&peer);
         let state = &mut self.peers[usize::from(peer)];
+        state.questioned = None;
         if relays.is_empty() {
             state.heard_directly = Some(now);
         } else if is_silent || !is_within(state.heard_directly, GRACE, now) {
@@ -304,6 +313,7 @@ impl Routes {
         }
         state.direct.note_echo(round_trip, now);
         self.silent_in_a_row = 0;
+        self.crowding.note_echo(peer, round_trip, self.usual_round_trip, now);
         if !self.is_direct_good(peer, round_trip, now) {
             return;
         }
@@ -360,6 +370,7 @@ impl Routes {
         self.check_all(now);
         self.race_a_detour(now);
         self.call_the_silent(now);
+        self.test_the_crowding(now);
         std::mem::take(&mut self.errands)
     }
 

@@ -1,7 +1,7 @@
 //! Starting checks, repeating their pings, and taking a peer for silent when they fail.
 
 use super::{
-    Errand, Path, Route, Routes,
+    EXCHANGE, Errand, Path, Route, Routes,
     budget::{CALL, DIRECT_CHECK, Need},
     check::{Check, Step, is_within},
 };
@@ -93,8 +93,17 @@ impl Routes {
         let usual_round_trip = self.usual_round_trip;
         let mut advance = |relays: &Path, check: &mut Check| {
             let hops = relays.len() as u32 + 1;
-            let step = check.step(most_tries * hops.min(3), usual_round_trip * hops, now);
+            let most_tries = most_tries * hops.min(3);
+            let step = check.step(most_tries, usual_round_trip * hops, now);
             if step == Step::Ping && *pings > 0 {
+                // The second try pays for all the rest, so that some checks come to an end.
+                let tries = if check.tries == 0 { 1 } else { most_tries - 1 };
+                if check.tries <= 1
+                    && !self.crowding.allows(EXCHANGE * (tries * hops) as usize, now)
+                {
+                    check.abandon();
+                    return Step::Rest;
+                }
                 *pings -= 1;
                 check.note_try(now);
                 let route = Route { relays: relays.clone(), is_checked: true };
@@ -126,8 +135,7 @@ impl Routes {
     }
 
     pub(super) fn fall_silent(&mut self, peer: ValidatorId, now: Instant) {
-        let direct = &mut self.peers[usize::from(peer)].direct;
-        (direct.tries, direct.is_wanted) = (0, false);
+        self.peers[usize::from(peer)].direct.abandon();
         self.silent.insert(peer);
         // Every ask finds more of the dead, so hurrying for those of others would never end.
         if is_within(self.peer(peer).sent_to, FRESH_FOR, now) || self.silent.len() <= FEW_SILENT {
@@ -135,6 +143,9 @@ impl Routes {
         }
         self.try_any_way(peer, Need::Own, now);
         self.silent_in_a_row += 1;
+        if self.silent_in_a_row == LONELY_AFTER {
+            self.wait_for_late_echoes(now);
+        }
         if self.silent_in_a_row >= LONELY_AFTER {
             let is_unchecked = |other: &ValidatorId| {
                 self.is_stale(*other, CHECK_EVERY, now) && !self.peer(*other).direct.is_under_way()
@@ -165,7 +176,7 @@ impl Routes {
     /// Pings a silent peer, unless that was done within `span`.
     pub(super) fn ping_directly(&mut self, peer: ValidatorId, span: Duration, now: Instant) {
         let state = &mut self.peers[usize::from(peer)];
-        if !is_within(state.direct.tried, span, now) {
+        if !is_within(state.direct.tried, span, now) && self.crowding.allows(EXCHANGE, now) {
             (state.direct.tried, state.credit) = (Some(now), state.credit.saturating_sub(1));
             let (route, trail) =
                 (Route { relays: Path::new(), is_checked: true }, self.any_trail());

@@ -7,7 +7,7 @@
 //! then passes a *trail* on: who reaches whom, up to itself. Whoever reaches a trail's start has a
 //! way to the rest of it.
 
-use super::{Errand, Need, Path, Routes, is_within};
+use super::{EXCHANGE, Errand, Need, Path, Routes, is_within};
 use crate::{
     frame::{Control, MAX_RELAYS, payload_bytes},
     timers::{
@@ -148,7 +148,9 @@ impl Routes {
         self.search.asks += 1;
         self.search.awaited.retain(|_, (at, _)| now - *at < OFFER_AWAITED_FOR);
         self.ways.expire(now);
-        self.ask(now);
+        if self.crowding.allows(EXCHANGE, now) {
+            self.ask(now);
+        }
         if let Some((relays, ends)) = self.ways.any(&mut self.rng)
             && let Some(end) = ends.iter().filter(|v| self.silent.contains(v)).choose(&mut self.rng)
         {

@@ -89,6 +89,7 @@ impl Routes {
         let Some(&peer) = self.slow.iter().filter(is_due).choose(&mut self.rng) else { return };
         self.peers[usize::from(peer)].raced = Some(now);
         if let Some(relays) = self.quick_way_towards(peer, now)
+            && self.crowding.allows(DETOUR_CHECK as usize, now)
             && self.budget.spend(DETOUR_CHECK, Need::Others, now)
         {
             let routes = [Path::new(), relays].map(|relays| Route { relays, is_checked: true });

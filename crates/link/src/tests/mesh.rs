@@ -39,6 +39,14 @@ impl Socket for Port {
 /// What a link adds to the delay, and how much it loses.
 type Congestion = (Duration, f64);
 
+/// A queue behind the uplinks, through which every datagram must pass.
+pub struct Bottleneck {
+    pub datagrams_a_second: u32,
+    /// It drops what would wait for longer.
+    pub queue: Duration,
+    pub busy_until: Instant,
+}
+
 pub struct Mesh {
     pub links: Vec<Link>,
     pub now: Instant,
@@ -47,6 +55,8 @@ pub struct Mesh {
     /// Relays that pass on nothing longer than `dropped_above` bytes.
     pub droppers: BTreeSet<u16>,
     pub dropped_above: usize,
+    /// Before each of its ticks, every node gets a very late echo from each that reaches it.
+    pub late_echoers: Vec<u16>,
     pub loss: f64,
     /// Links that drop whatever would not fit `narrow_mtu`.
     pub is_narrow: Box<dyn Fn(u16, u16) -> bool>,
@@ -58,6 +68,7 @@ pub struct Mesh {
     /// An uplink drops what would wait for longer.
     pub queue: Duration,
     pub dropped_by_queues: u64,
+    pub bottleneck: Option<Bottleneck>,
     /// A random extra delay of up to this.
     pub jitter: Duration,
     /// It must divide a tick.
@@ -87,6 +98,7 @@ impl Mesh {
             dead: BTreeSet::new(),
             droppers: BTreeSet::new(),
             dropped_above: 0,
+            late_echoers: Vec::new(),
             loss: 0.0,
             is_narrow: Box::new(|_, _| false),
             narrow_mtu: 1200,
@@ -95,6 +107,7 @@ impl Mesh {
             bytes_a_second: None,
             queue: Duration::MAX,
             dropped_by_queues: 0,
+            bottleneck: None,
             jitter: Duration::ZERO,
             step: STEP,
             paces_every: 1,
@@ -157,6 +170,13 @@ impl Mesh {
             if (self.steps + node)
                 .is_multiple_of((TICK.as_millis() / self.step.as_millis()) as usize)
             {
+                for &liar in self
+                    .late_echoers
+                    .iter()
+                    .filter(|&&liar| liar != from && (self.reaches)(liar, from))
+                {
+                    self.links[node].routes.on_echo(liar, Path::new(), 9 * SECOND, self.now);
+                }
                 self.links[node].tick(self.now, &mut self.ports[node]);
             }
             for (to, datagram) in std::mem::take(&mut self.ports[node].sent) {
@@ -222,6 +242,13 @@ impl Mesh {
         let is_lost =
             is_lost || (datagram.len() + 28 > self.narrow_mtu && (self.is_narrow)(from, to));
         let mut arrival = *busy_until + self.delay + congestion.unwrap_or_default().0;
+        if let Some(Bottleneck { datagrams_a_second, queue, busy_until }) = &mut self.bottleneck {
+            if *busy_until - self.now > *queue {
+                return self.dropped_by_queues += 1;
+            }
+            *busy_until = self.now.max(*busy_until) + SECOND / *datagrams_a_second;
+            arrival += *busy_until - self.now;
+        }
         if !self.jitter.is_zero() {
             arrival += self.jitter.mul_f64(self.rng.random());
         }

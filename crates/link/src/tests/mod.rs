@@ -1,4 +1,5 @@
 mod congestion;
+mod crowding;
 mod detours;
 mod mesh;
 mod pacing;

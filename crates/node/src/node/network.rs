@@ -10,7 +10,7 @@ use lattice_ledger::Ledger;
 use lattice_link::{
     DATAGRAM_BYTES, Limit, Limiter, Link, Priority, Socket, timers::SENT_AT_ONCE, wire_bytes,
 };
-use lattice_protocol::{Committee, Petition, Secret, ValidatorId};
+use lattice_protocol::{Committee, Petition, Secret, ValidatorId, VoteKind};
 use std::{
     collections::VecDeque,
     future::poll_fn,
@@ -30,6 +30,8 @@ const MOST_READS: usize = 1024;
 /// Of the uplink. Past the log's capacity, copies of waiting entries would otherwise take all of it,
 /// and so lower that capacity further.
 const SHARE_FOR_OFFERS: f64 = 1.0 / 8.0;
+/// In datagrams.
+const CALL_AND_ANSWER: usize = 2;
 
 /// Whether the node's era is the network's, as far as it can tell.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,6 +104,9 @@ impl Network {
         };
         for (mut to, message) in sends {
             let is_for_me = to.extract_if(.., |peer| *peer == self.me).count() > 0;
+            if is_question(&message) {
+                self.link.thin_out_questions(&mut to);
+            }
             if !to.is_empty() {
                 let bytes = message.encode();
                 if is_offer(&message) {
@@ -197,6 +202,8 @@ impl Network {
         }
         strangers.iter().for_each(|&peer| courier.call(peer, now, socket.as_mut()));
         let is_urgent = era_status != EraStatus::Current || !strangers.is_empty();
+        // A full queue strands all nodes at once.
+        let is_urgent = is_urgent && link.may_add(CALL_AND_ANSWER, now);
         let is_silent = |peer| (is_urgent || link.is_lost(peer)) && !link.shares_era(peer, now);
         courier.call_the_silent(is_silent, is_urgent, now, socket.as_mut());
     }
@@ -289,6 +296,12 @@ impl Network {
 
 fn is_offer(message: &Message) -> bool {
     matches!(message, Message::Entries(_) | Message::Waiting(_))
+}
+
+/// What any number of nodes may ask of all others, again and again. Other prods come only from a leader.
+fn is_question(message: &Message) -> bool {
+    use lattice_ordering::Message::{Ask, Prod};
+    matches!(message, Message::Ordering(Ask { .. } | Prod { kind: VoteKind::Nullify, .. }))
 }
 
 /// What passes between all pairs after a start or in a canvass, and a leader's broadcasts. Its prods

@@ -1,0 +1,101 @@
+//! One queue that all paths share. `--nocapture` prints the figures.
+
+use super::{
+    mesh::{Bottleneck, Mesh},
+    *,
+};
+use crate::timers::{TICK, UNCROWDED_FOR, ms};
+
+/// What the promise allows for a verdict.
+const LIMIT: Duration = Duration::from_secs(60);
+const QUESTION: &str = "where is your vote?";
+
+/// What a stalled log sends in a tick: a few collectors ask everyone twice in each second, and every
+/// node asks one peer in each.
+fn tick_of_a_stall(mesh: &mut Mesh, tick: u16, collectors: u16) {
+    let size = mesh.links.len() as u16;
+    for node in 0..size {
+        let mut asked = match (tick + node) % 10 {
+            0 | 5 if node < collectors => Vec::from_iter(0..size),
+            0 => vec![mesh.rng.random_range(0..size)],
+            _ => continue,
+        };
+        mesh.links[usize::from(node)].thin_out_questions(&mut asked);
+        mesh.send(node, &asked, QUESTION);
+    }
+    for _ in 0..TICK.div_duration_f32(mesh.step) as u32 {
+        for (to, from, _) in mesh.step().into_iter().filter(|(.., message)| message == QUESTION) {
+            mesh.send(to, &[from], "here");
+        }
+    }
+}
+
+/// How long the queue stays long after it has stood still for `hiccup`. `None` if that is over [`LIMIT`].
+fn time_to_drain(size: u16, datagrams_a_second: u32, hiccup: Duration) -> Option<Duration> {
+    let (mut mesh, mut ticks) = (Mesh::new(size, 0), 0..);
+    // Their questions and answers take a third of the bottleneck.
+    let collectors = (datagrams_a_second / 12 / u32::from(size)) as u16;
+    ticks.by_ref().take(30).for_each(|tick| tick_of_a_stall(&mut mesh, tick, collectors));
+    let resumed = mesh.now + hiccup;
+    mesh.bottleneck =
+        Some(Bottleneck { datagrams_a_second, queue: 10 * SECOND, busy_until: resumed });
+    let mut last_long = resumed;
+    while mesh.now < last_long + 15 * SECOND {
+        tick_of_a_stall(&mut mesh, ticks.next()?, collectors);
+        if mesh.bottleneck.as_ref()?.busy_until > mesh.now + SECOND {
+            last_long = Some(mesh.now).filter(|&now| now < resumed + LIMIT)?;
+        }
+    }
+    Some(last_long - resumed)
+}
+
+fn assert_drains(size: u16, datagrams_a_second: u32) {
+    let times = std::thread::scope(|scope| {
+        let start = |hiccup| scope.spawn(move || time_to_drain(size, datagrams_a_second, hiccup));
+        [500, 1000, 2000, 4000, 8000].map(ms).map(start).map(|run| run.join().unwrap())
+    });
+    println!("{size} validators: {times:.1?}");
+    assert!(times.iter().all(Option::is_some));
+}
+
+#[test]
+fn a_queue_that_all_share_drains_after_a_hiccup_of_any_length() {
+    assert_drains(150, 20_000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_queue_that_900_validators_share_drains_too() {
+    assert_drains(900, 60_000);
+}
+
+#[test]
+fn a_third_that_floods_all_with_late_echoes_keeps_no_leader_from_crossing_a_cut() {
+    const SIZE: u16 = 150;
+    for seed in 0..3 {
+        let mut mesh = Mesh::new(SIZE, seed);
+        (0..SIZE).for_each(|leader| _ = mesh.round(leader, 100, LIMIT));
+        mesh.reaches = Box::new(|a, b| a % 2 == b % 2 || a.max(b) == SIZE - 1);
+        mesh.late_echoers = (50..100).collect();
+        mesh.idle(SECOND);
+        let took = [0, 1, 2].map(|leader| mesh.round(leader, 3000, LIMIT));
+        println!("seed {seed}: {took:.1?}");
+        assert!(took.iter().all(|&took| took < LIMIT / 6));
+    }
+}
+
+#[test]
+fn a_collector_in_a_crowd_asks_slowly_and_the_dead_take_no_one_elses_turn() {
+    let (began, mut asked) = (Instant::now(), BTreeSet::new());
+    let mut routes = Routes::new(0, committee(900).seats().clone(), 0, began);
+    for (peer, took) in (1..).zip([100, 700, 700, 700].map(ms)) {
+        routes.on_echo(peer, Path::new(), took, began);
+    }
+    for round in 0..50 {
+        let mut peers = Vec::from_iter(1..900);
+        routes.thin_out_questions(&mut peers, began + UNCROWDED_FOR + 2 * TICK * round);
+        assert!(peers.len() < if round == 0 { 200 } else { 20 });
+        asked.extend(peers);
+    }
+    assert_eq!(asked.len(), 899);
+}

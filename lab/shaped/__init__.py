@@ -1,0 +1,1 @@
+"""A scenario on uplinks that the kernel shapes."""
