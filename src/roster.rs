@@ -23,17 +23,20 @@ const READ_EVERY: Duration = Duration::from_secs(2);
 const OFFERED_FOR: Duration = Duration::from_secs(10);
 /// Several times what the most validators and shards take.
 const MOST_BYTES: u64 = 8 << 20;
+const MOST_OBSTACLES_SHOWN: usize = 8;
 
 pub struct Watcher {
     path: PathBuf,
     keys: KeyFiles,
     /// The text that was last read, and what it came to.
     checked: Option<(String, Result<Roster, String>)>,
+    /// Why the ledger refused this node's last motion for that text, if it did.
+    denial: Option<String>,
 }
 
 impl Watcher {
     pub fn new(path: PathBuf, keys: KeyFiles) -> Self {
-        Self { path, keys, checked: None }
+        Self { path, keys, checked: None, denial: None }
     }
 
     /// It has its own thread, so that a slow file holds up no vote.
@@ -51,13 +54,19 @@ impl Watcher {
             });
             match &state {
                 _ if node.roster().as_ref() == Some(&state) => {}
-                RosterState::Refused { .. } => tracing::warn!("{state}"),
+                _ if state.is_trouble() => tracing::warn!("{state}"),
                 _ => tracing::info!("{state}"),
             }
             node.show_roster(state);
             // The next look finds out from the ledger what became of them.
-            let offers = petitions.into_iter().map(|petition| node.petition(petition));
-            _ = tokio::join!(time::timeout(OFFERED_FOR, join_all(offers)), time::sleep(READ_EVERY));
+            let has_motion = petitions.first().is_some_and(|it| it.motion().is_some());
+            let offers = join_all(petitions.into_iter().map(|petition| node.petition(petition)));
+            let (outcomes, ()) =
+                tokio::join!(time::timeout(OFFERED_FOR, offers), time::sleep(READ_EVERY));
+            if has_motion && let Ok([Ok(outcome), ..]) = outcomes.as_deref() {
+                self.denial =
+                    outcome.as_ref().err().map(|it| format!("its last motion was refused: {it}"));
+            }
         }
     }
 
@@ -74,23 +83,27 @@ impl Watcher {
         let gap = Gap::between((ledger, producers), roster, |key| holding(&succession, key));
         let gap = gap.with_context(|| name.clone())?;
         let changes = gap.changes_to_come();
+        self.denial.take_if(|_| changes == 0);
+        let height = settled.finality.as_ref().map_or(0, |it| it.header.height);
+        let obstacles = gap.unfit.iter().chain(&self.denial).cloned();
+        let obstacles = obstacles.chain(clerk::hindrances(&gap, ledger, height));
+        let obstacles = obstacles.take(MOST_OBSTACLES_SHOWN).collect();
         let state = match clerk::contrary_motion(&gap, ledger) {
             Some(motion) => RosterState::Opposed { motion },
             None if changes == 0 => RosterState::Matched,
-            None => RosterState::Pending { changes },
+            None => RosterState::Pending { changes, obstacles },
         };
         let Some(finality) = settled.finality.as_ref().filter(|_| is_ready) else {
             return Ok((state, Vec::new()));
         };
         let approvals = clerk.approvals(&gap, ledger);
-        let changes = clerk.proposal(&gap, ledger, finality.header.height);
-        if approvals.is_empty() && changes.is_none() {
+        let proposal = clerk.proposal(&gap, ledger, finality.header.height);
+        if approvals.is_empty() && proposal.is_none() {
             return Ok((state, Vec::new()));
         }
         let Some((validator, secret)) = self.keys.seated(committee)? else {
             return Ok((state, Vec::new()));
         };
-        let proposal = changes.map(|changes| ledger.proposal(validator, changes));
         let proposal = proposal.map(|proposal| secret.sign(committee.id(), proposal).into());
         let approve = |motion| {
             Petition::Approval(secret.sign(committee.id(), Approval { validator, motion }))
@@ -104,7 +117,9 @@ impl Watcher {
         ensure!(found.is_file(), "{name} is not a plain file");
         ensure!(found.len() <= MOST_BYTES, "{name} is over {} MiB long", MOST_BYTES >> 20);
         let text = files::read_text(&self.path)?;
-        self.checked.take_if(|(last, _)| *last != text);
+        if self.checked.take_if(|(last, _)| *last != text).is_some() {
+            self.denial = None;
+        }
         let (_, roster) = self.checked.get_or_insert_with(|| {
             let roster = parse(&text, committee).with_context(|| format!("{name} is not a roster"));
             (text, roster.map_err(|error| format!("{error:#}")))
@@ -114,7 +129,7 @@ impl Watcher {
 }
 
 fn parse(text: &str, committee: &Committee) -> anyhow::Result<Roster> {
-    let roster: Roster = serde_json::from_str(text).map_err(files::json_error)?;
+    let mut roster: Roster = serde_json::from_str(text).map_err(files::json_error)?;
     let is_seated = |identity: &Identity| {
         let member = committee.seat_of(&identity.signing_key).and_then(|it| committee.member(it));
         member.is_some_and(|member| member.identity == *identity)

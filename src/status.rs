@@ -9,7 +9,6 @@ use crate::{
 };
 use lattice_api::client::{Client, ClientError};
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
-use lattice_node::RosterState;
 use lattice_node::Wait;
 use lattice_testnet::scenario::parse_period;
 use serde::Serialize;
@@ -178,9 +177,7 @@ impl fmt::Display for Overview {
         let Status { era, pending_motions, version, .. } = &self.status;
         writeln!(f, "release    {version}")?;
         writeln!(f, "changes    era {era}, {pending_motions} pending")?;
-        if let Some(state @ (RosterState::Matched | RosterState::Pending { .. })) =
-            &self.status.roster
-        {
+        if let Some(state) = self.status.roster.as_ref().filter(|it| !it.is_trouble()) {
             writeln!(f, "roster     {state}")?;
         }
         self.switch.iter().try_for_each(|switch| writeln!(f, "switch     {switch}"))?;

@@ -179,9 +179,15 @@ impl Network {
         stream::iter(petitions).map(|it| self.send(it)).buffered(SENT_AT_ONCE).collect().await
     }
 
-    pub fn open_motion_of(&self, validator: ValidatorId) -> Option<&MotionEntry> {
+    /// The one that a motion with these changes would drop. A roster's has a place of its own.
+    pub fn open_motion_of(
+        &self,
+        validator: ValidatorId,
+        changes: &[Change],
+    ) -> Option<&MotionEntry> {
+        let is_in_the_way = |it: &Motion| changes.is_empty() || it.expiry().is_none();
         let mut open = self.pending.motions.iter().filter(|entry| !entry.has_passed());
-        open.find(|entry| entry.motion.validator == validator)
+        open.find(|entry| entry.motion.validator == validator && is_in_the_way(&entry.motion))
     }
 
     /// Whether a motion that has passed gives the seat new keys.
@@ -199,7 +205,7 @@ impl Network {
     ) -> anyhow::Result<Motion> {
         let (validator, network) = (by.validator, *self.committee().id());
         let motion = Motion { validator, serial: self.next_serial(validator).await?, changes };
-        let open = self.open_motion_of(validator).map(|entry| entry.id);
+        let open = self.open_motion_of(validator, &motion.changes).map(|entry| entry.id);
         let mut proposal = Proposal::new(motion, open, &self.pending.coming_rules)
             .with_key_proof(&network, |_| new.cloned());
         loop {

@@ -72,7 +72,8 @@ impl Args {
             let changes = wishes.changes(&coming)?;
             let has_rules = changes.iter().any(|change| change.new_rules().is_some());
             self.check(network, by, &changes)?;
-            let open = network.open_motion_of(by.validator).map(|entry| entry.motion.clone());
+            let open =
+                network.open_motion_of(by.validator, &changes).map(|entry| entry.motion.clone());
             let replaced = open.filter(|_| self.replace || self.wishes.withdraw);
             let outcome = network.propose(by, changes, None).await;
             if let Some(old) = replaced.filter(|old| outcome.is_err() && has_passed(network, old)) {
@@ -98,7 +99,7 @@ impl Args {
         );
         network.check_addresses(changes)?;
         let is_own = Motion { validator, serial: 0, changes: changes.to_vec() }.is_own();
-        match network.open_motion_of(validator) {
+        match network.open_motion_of(validator, changes) {
             None if self.wishes.withdraw => bail!(
                 "validator {validator} has no open motion, and one that has passed cannot be withdrawn"
             ),

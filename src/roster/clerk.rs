@@ -3,8 +3,9 @@
 use super::gap::Gap;
 use lattice_ledger::{Ledger, Obstacle, OpenMotion, with_fitting_rules};
 use lattice_protocol::{
-    Change, Digest, Expiry, MAX_MOTION_CHANGES, Payroll, SNAPSHOT_HEIGHTS, ValidatorId,
+    Change, Digest, Expiry, MAX_MOTION_CHANGES, Payroll, Proposal, SNAPSHOT_HEIGHTS, ValidatorId,
 };
+use std::collections::BTreeSet;
 
 /// One motion can so hold each group of a gap.
 const FEWEST_AUTHORS: usize = 4;
@@ -68,6 +69,21 @@ fn is_in_hand(change: &Change, matching: &[&OpenMotion], ledger: &Ledger, height
         || (change.gives_a_seat() && holders().any(awaits_it))
 }
 
+/// Why a motion that has long had its quorum has not passed.
+fn hindrance(open: &OpenMotion, ledger: &Ledger, height: u64) -> Option<String> {
+    open.approved_height.filter(|since| height >= since + PATIENCE_HEIGHTS)?;
+    let addresses = Vec::from_iter(open.awaited().map(|(_, address)| address));
+    let silence = || format!("no `lattice node --join` answers at {}", addresses.join(", "));
+    let obstacle = ledger.obstacle(open).map(|obstacle| obstacle.to_string());
+    obstacle.or((!addresses.is_empty()).then(silence))
+}
+
+/// What holds up the motions that match the roster.
+pub fn hindrances(gap: &Gap, ledger: &Ledger, height: u64) -> BTreeSet<String> {
+    let matching = ledger.open_motions().filter(|open| matches(open, gap, ledger));
+    matching.filter_map(|open| hindrance(open, ledger, height)).collect()
+}
+
 impl Clerk {
     pub fn new(me: ValidatorId) -> Self {
         Self { me, turn: None }
@@ -85,27 +101,38 @@ impl Clerk {
         due.into_iter().map(|open| open.id).collect()
     }
 
-    /// The changes of its next motion. With none, it withdraws one that the roster has outdated.
+    /// Its next motion, which may only withdraw one that the roster has outdated.
     ///
     /// Validators take turns as authors, a few for each stretch between two snapshots, and each takes
     /// another part of the gap. So 900 do not all propose the same, and the absent cost one turn.
-    pub fn proposal(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Option<Vec<Change>> {
-        if let Some(own) = ledger.open_motions().find(|open| open.motion.validator == self.me) {
-            return (concerns_seats(own) && !matches(own, gap, ledger)).then(Vec::new);
+    pub fn proposal(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Option<Proposal> {
+        let own = || ledger.open_motions().filter(|open| open.motion.validator == self.me);
+        if let Some(outdated) = own().find(|it| concerns_seats(it) && !matches(it, gap, ledger)) {
+            return Some(Proposal {
+                replaces: Some(outdated.id),
+                ..ledger.proposal(self.me, Vec::new())
+            });
+        }
+        // One that is held up makes way, or a few absent newcomers would take up every author.
+        if own().any(|it| matches(it, gap, ledger) && hindrance(it, ledger, height).is_none()) {
+            return None;
         }
         let (seats, turn) = (ledger.seats(), height / SNAPSHOT_HEIGHTS);
         let authors = seats.count().div_ceil(MOST_IN_A_PART).max(FEWEST_AUTHORS);
-        let lot = |seat: ValidatorId| Digest::of(&[&turn.to_be_bytes(), &seat.to_be_bytes()]);
         if self.turn == Some(turn) || *gap == Gap::default() {
             return None;
         }
-        let own_lot = lot(self.me);
-        let place = Some(seats.ids().filter(|&seat| lot(seat) < own_lot).count());
+        let own_lot = lot(turn, self.me);
+        let place = Some(seats.ids().filter(|&seat| lot(turn, seat) < own_lot).count());
         let part = parts(gap, ledger, height).into_iter().nth(place.filter(|&it| it < authors)?)?;
         self.turn = Some(turn);
         let expiry = Expiry { time_us: ledger.now_us() + OPEN_FOR_US };
-        Some([completed(ledger, part), vec![expiry.into()]].concat())
+        Some(ledger.proposal(self.me, [completed(ledger, part), vec![expiry.into()]].concat()))
     }
+}
+
+fn lot(turn: u64, seat: ValidatorId) -> Digest {
+    Digest::of(&[&turn.to_be_bytes(), &seat.to_be_bytes()])
 }
 
 /// What is not in hand, in parts that each fit a motion. The first of every group comes first.
@@ -120,7 +147,11 @@ fn parts(gap: &Gap, ledger: &Ledger, height: u64) -> Vec<Vec<Change>> {
         let size = if first.validator().is_some() { at_once } else { MOST_IN_A_PART };
         // A new shard must have the next number, so later ones wait until these have passed.
         let most = if first.shard().is_some() { 1 } else { usize::MAX };
-        parts.extend(left.chunks(size).take(most).map(<[_]>::to_vec).enumerate());
+        let mut chunks = Vec::from_iter(left.chunks(size).take(most).map(<[_]>::to_vec));
+        // There may be more than there are authors, and the first may never pass.
+        let turn = height / SNAPSHOT_HEIGHTS;
+        chunks.sort_by_cached_key(|chunk| chunk[0].validator().map(|seat| lot(turn, seat)));
+        parts.extend(chunks.into_iter().enumerate());
     }
     parts.sort_by_key(|&(index, _)| index);
     parts.into_iter().map(|(_, part)| part).collect()

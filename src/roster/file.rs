@@ -30,6 +30,9 @@ pub struct Elected {
     pub identity: Identity,
     #[serde(default)]
     pub stake_changes: Vec<Payment>,
+    /// Why it can be given no seat, once the roster has been checked.
+    #[serde(skip)]
+    pub flaw: Option<String>,
 }
 
 /// Its number counts the operator's changes of stake from 0. So it is made once, however long it stays
@@ -43,9 +46,9 @@ pub struct Payment {
 
 impl Roster {
     /// All that does not depend on the ledger. It skips the keys for which `is_proved` holds, since
-    /// each takes a millisecond.
+    /// each takes a millisecond. What an operator supplies itself can spoil only its own entry.
     pub fn check(
-        &self,
+        &mut self,
         network: &Digest,
         is_proved: impl Fn(&Identity) -> bool,
     ) -> anyhow::Result<()> {
@@ -63,16 +66,21 @@ impl Roster {
                 "producers[{shard}] is not a valid public key"
             );
         }
+        for (at, elected) in self.validators.iter_mut().enumerate() {
+            elected.check().with_context(|| format!("validators[{at}]"))?;
+            elected.flaw = elected.check_operator(&is_proved).err().map(|it| format!("{it:#}"));
+        }
+        let first_sound = self.validators.iter().position(|it| it.flaw.is_none()).unwrap_or(0);
         let (mut keys, mut addresses) = (HashMap::new(), HashMap::new());
-        for (at, elected) in self.validators.iter().enumerate() {
-            elected.check(&is_proved).with_context(|| format!("validators[{at}]"))?;
+        for (at, elected) in self.validators.iter().enumerate().filter(|it| it.1.flaw.is_none()) {
             for first in elected.identity.each_key().map(|key| keys.insert(key, at)) {
                 first.map_or(Ok(()), |first| {
                     Err(anyhow!("validators[{first}] and validators[{at}] have the same key"))
                 })?;
             }
             // Beside the first, any other address shows whether it is of the same family.
-            let other = addresses.insert(elected.address.to_ascii_lowercase(), at).unwrap_or(0);
+            let other =
+                addresses.insert(elected.address.to_ascii_lowercase(), at).unwrap_or(first_sound);
             if other != at {
                 check_apart(&self.validators[other].address, &elected.address)
                     .map_err(|clash| anyhow!("validators[{other}] and validators[{at}] {clash}"))?;
@@ -83,12 +91,16 @@ impl Roster {
 }
 
 impl Elected {
-    fn check(&self, is_proved: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
-        ensure!(matches!(self.version, None | Some(1)), "this build reads only keys of version 1");
+    fn check_operator(&self, is_proved: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
         parse_reachable(&self.address)?;
         if !is_proved(&self.identity) {
             self.identity.check()?;
         }
+        Ok(())
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!(matches!(self.version, None | Some(1)), "this build reads only keys of version 1");
         let is_amount = |it: &Payment| (1..=MAX_AMOUNT).contains(&it.amount.unsigned_abs());
         ensure!(
             self.stake_changes.iter().all(is_amount),

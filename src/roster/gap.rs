@@ -28,6 +28,9 @@ pub struct Gap {
     pub vacatings: Vec<Change>,
     /// Payments to newcomers whose seats have passed, which must wait for the handover.
     later_payments: usize,
+    /// Why each of the elected who can have no seat cannot. A leaver stays for each, as for one who
+    /// has yet to arrive. So an old file does not put out those who have succeeded its operators.
+    pub unfit: Vec<String>,
 }
 
 fn coming(ledger: &Ledger) -> impl DoubleEndedIterator<Item = &Change> {
@@ -54,18 +57,25 @@ impl Gap {
         holding_of: impl Fn(&HexBytes<32>) -> anyhow::Result<Holding>,
     ) -> anyhow::Result<Self> {
         let (mut stayers, mut newcomers) = (BTreeMap::new(), BTreeMap::new());
-        for (at, elected) in roster.validators.iter().enumerate() {
+        let (mut unfit, mut entries) =
+            (Vec::new(), Vec::from_iter(roster.validators.iter().enumerate()));
+        // A flawed entry may have copied a sound one's signing key.
+        entries.sort_by_key(|(_, elected)| elected.flaw.is_some());
+        for (at, elected) in entries {
             let key = &elected.identity.signing_key;
-            match coming(ledger).fold(holding_of(key)?, |it, change| after(it, key, change)) {
-                Holding::Never => _ = newcomers.insert(key.0, elected),
-                Holding::Seat(seat) => ensure!(
-                    stayers.insert(seat, elected).is_none(),
+            let holding =
+                coming(ledger).fold(holding_of(key)?, |it, change| after(it, key, change));
+            match (holding, &elected.flaw) {
+                (Holding::Seat(seat), _) if !stayers.contains_key(&seat) => _ = stayers.insert(seat, elected),
+                (_, Some(flaw)) => unfit.push(format!("validators[{at}]: {flaw}")),
+                (Holding::Never, None) => _ = newcomers.insert(key.0, elected),
+                (Holding::Seat(seat), None) => bail!(
                     "it lists the operator of seat {seat} twice, with its old keys and its new"
                 ),
-                Holding::Ended => bail!(
+                (Holding::Ended, None) => unfit.push(format!(
                     "the keys of validators[{at}] have lost their seat, and cannot serve again: the \
                      file is out of date, or that operator needs new keys"
-                ),
+                )),
             }
         }
 
@@ -91,13 +101,19 @@ impl Gap {
             shards: shard_changes((ledger, present), roster)?,
             stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
             seatings: newcomers.into_values().map(seat).collect(),
-            vacatings: leavers.map(|validator| Change::VacateSeat { validator }).collect(),
+            vacatings: leavers
+                .skip(unfit.len())
+                .map(|validator| Change::VacateSeat { validator })
+                .collect(),
             later_payments: unseated.iter().map(|(_, it)| it.stake_changes.len()).sum(),
+            unfit,
         })
     }
 
     pub fn changes_to_come(&self) -> usize {
-        self.groups().map(<[_]>::len).into_iter().sum::<usize>() + self.later_payments
+        self.groups().map(<[_]>::len).into_iter().sum::<usize>()
+            + self.later_payments
+            + self.unfit.len()
     }
 
     pub fn groups(&self) -> [&[Change]; 4] {

@@ -1,5 +1,5 @@
 use super::{
-    clerk::{Clerk, contrary_motion},
+    clerk::{Clerk, contrary_motion, hindrances},
     file::{Elected, Payment, Roster},
     gap::{Gap, Holding},
 };
@@ -17,6 +17,7 @@ fn elected(operator: u16) -> Elected {
         address: format!("host{operator}:7600"),
         identity,
         stake_changes: vec![],
+        flaw: None,
     }
 }
 
@@ -113,8 +114,7 @@ impl Network {
             let (gap, mut others) = (self.gap(roster).unwrap(), Vec::new());
             for validator in self.up() {
                 let clerk = self.clerks.entry(validator).or_insert(Clerk::new(validator));
-                let changes = clerk.proposal(&gap, &self.ledger, self.height);
-                proposals.extend(changes.map(|it| self.ledger.proposal(validator, it)));
+                proposals.extend(clerk.proposal(&gap, &self.ledger, self.height));
                 let approve = |motion| Petition::Approval(signed(Approval { validator, motion }));
                 others.extend(
                     clerk.approvals(&gap, &self.ledger).into_iter().map(approve).enumerate(),
@@ -249,6 +249,67 @@ fn a_motion_of_an_earlier_election_is_named_and_lapses_without_its_author() {
 }
 
 #[test]
+fn motions_by_hand_hold_up_no_roster_and_stay_open() {
+    let (mut network, mut wanted) = (Network::new(4), roster([0, 1, 2, 4]));
+    for seat in 0..3 {
+        let rules = Rules { floor_us: 20_000 + u64::from(seat), ..network.ledger.coming_rules() };
+        network.propose(seat, vec![Change::Rules(rules)]);
+    }
+    network.absent = keys(&roster([3]));
+    let open = |network: &Network| Vec::from_iter(network.ledger.open_motions().map(|it| it.id));
+    let by_hand = open(&network);
+    wanted.validators[1].stake_changes = vec![Payment { number: 0, amount: 500 }];
+    network.follow(&wanted, 400);
+    assert_eq!(network.keys(), keys(&wanted));
+    assert_eq!(network.ledger.validator(1).stake, INITIAL_STAKE + 500);
+    assert_eq!(open(&network), by_hand);
+
+    // A roster's withdrawal drops its own motion, and not the operator's.
+    network.absent = keys(&roster(4..8));
+    network.follow(&roster([0, 1, 2, 4, 5, 6, 7]), 200);
+    assert!(open(&network).len() > by_hand.len());
+    network.follow(&wanted, 20);
+    assert_eq!(open(&network), by_hand);
+}
+
+#[test]
+fn more_absent_newcomers_than_authors_hold_up_nothing_else_and_are_named() {
+    for present in 4..12 {
+        let (mut network, mut wanted) = (Network::new(4), roster(0..12));
+        network.absent = keys(&roster((4..12).filter(|&it| it != present)));
+        network.follow(&wanted, 20);
+        wanted.validators[1].stake_changes = vec![Payment { number: 0, amount: 500 }];
+        network.follow(&wanted, 300);
+        assert_eq!(network.ledger.validator(1).stake, INITIAL_STAKE + 500, "beside {present}");
+        network.follow(&wanted, 900);
+        assert_eq!(network.keys(), keys(&roster((0..4).chain([present]))));
+        let named =
+            hindrances(&network.gap(&wanted).unwrap(), &network.ledger, network.height + 64);
+        assert!(named.iter().any(|it| it.contains("answers at host")), "{named:?}");
+    }
+}
+
+#[test]
+fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
+    let spoilers: [(_, fn(&mut Elected)); 4] = [
+        ("its proof", |it| it.identity.signing_key = producer(0)),
+        ("its proof", |it| it.identity.signing_key = elected(3).identity.signing_key),
+        ("have lost their seat", |it| *it = elected(0)),
+        ("validators[0]", |it| it.address = "no port".into()),
+    ];
+    for (cause, spoil) in spoilers {
+        let (mut network, mut wanted) = (Network::new(4), roster([9, 3, 4, 5]));
+        network.follow(&roster(1..5), 200);
+        spoil(&mut wanted.validators[0]);
+        wanted.check(&Digest::default(), |_| false).unwrap();
+        network.follow(&wanted, 400);
+        assert_eq!(network.keys(), keys(&roster(2..6)));
+        let unfit = network.gap(&wanted).unwrap().unfit;
+        assert!(matches!(&unfit[..], [named] if named.contains(cause)), "{unfit:?}");
+    }
+}
+
+#[test]
 fn a_wrong_roster_is_refused_with_its_cause() {
     let mut network = Network::new(4);
     network.follow(&roster(1..5), 200);
@@ -263,8 +324,6 @@ fn a_wrong_roster_is_refused_with_its_cause() {
     says("lists 0 validators", &|it| it.validators.clear());
     says("validators[0] and validators[5] have the same key", &|it| it.validators.push(elected(1)));
     says("have the same address", &|it| it.validators[4].address = "HOST2:7600".into());
-    says("validators[4]: its proof", &|it| it.validators[4].identity.signing_key = producer(0));
-    says("validators[5] have lost their seat", &|it| it.validators.push(elected(0)));
     says("lacks stake change number 0", &|it| {
         it.validators[0].stake_changes.push(Payment { number: 1, amount: 5 });
     });

@@ -214,7 +214,7 @@ impl Ledger {
     /// The seat's next motion, with premises that hold now.
     pub fn proposal(&self, validator: ValidatorId, changes: Vec<Change>) -> Proposal {
         let motion = Motion { validator, serial: self.next_serial(validator), changes };
-        let open = self.governance.open.get(&validator).map(|open| open.id);
+        let open = self.governance.replaced_by(&motion);
         Proposal::new(motion, open, &self.coming_rules())
     }
 

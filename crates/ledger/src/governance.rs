@@ -128,6 +128,14 @@ impl OpenMotion {
     }
 }
 
+/// An author, and whether the motion states its expiry, as a roster's do. Each seat has room for one
+/// open motion of either kind, so that a month's vote by hand holds up no election.
+pub type Place = (ValidatorId, bool);
+
+pub fn place_of(motion: &Motion) -> Place {
+    (motion.validator, motion.expiry().is_some())
+}
+
 /// A motion that has passed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scheduled {
@@ -149,8 +157,7 @@ pub(crate) struct Authorship {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Governance {
     pub authors: BTreeMap<ValidatorId, Authorship>,
-    /// By author.
-    pub open: BTreeMap<ValidatorId, OpenMotion>,
+    pub open: BTreeMap<Place, OpenMotion>,
     /// By height, and then in the order in which they passed.
     pub scheduled: Vec<Scheduled>,
     /// The changes with which the last height ended its era.
@@ -277,7 +284,7 @@ impl Governance {
             None if motion.new_rules().is_some() => return Err(Denial::UnfoundedRules),
             None => {}
         }
-        if motion.changes.is_empty() && !self.open.contains_key(&motion.validator) {
+        if motion.changes.is_empty() && self.replaced_by(motion).is_none() {
             return Err(Denial::NothingToReplace);
         }
         // An open motion reserves no key, since anyone can copy a public key into one.
@@ -285,10 +292,25 @@ impl Governance {
         taken.map_or(Ok(true), |seat| Err(Denial::KeyInMotion(seat)))
     }
 
+    fn open_of(&self, author: ValidatorId) -> impl Iterator<Item = Digest> {
+        self.open.range((author, false)..=(author, true)).map(|(_, open)| open.id)
+    }
+
+    /// The open motion whose place it needs. A withdrawal drops its author's first, unless it names the other.
+    pub fn replaced_by(&self, motion: &Motion) -> Option<Digest> {
+        match motion.changes.is_empty() {
+            true => self.open_of(motion.validator).next(),
+            false => self.open.get(&place_of(motion)).filter(|_| !motion.is_own()).map(|it| it.id),
+        }
+    }
+
     fn check_premises(&self, proposal: &Proposal, rules: &Rules) -> Result<(), Denial> {
         let Proposal { motion, replaces, amends, .. } = proposal;
-        let open = self.open.get(&motion.validator).filter(|_| !motion.is_own()).map(|it| it.id);
-        if *replaces != open {
+        let open = self.replaced_by(motion);
+        let needs_no_place = !motion.is_own() && (open.is_none() || motion.changes.is_empty());
+        let drops_other =
+            needs_no_place && self.open_of(motion.validator).any(|id| Some(id) == *replaces);
+        if *replaces != open && !drops_other {
             return Err(open.map_or(Denial::NothingToReplace, Denial::OtherMotion));
         }
         let coming = self.coming_rules(rules);
@@ -358,7 +380,7 @@ impl Governance {
     /// A validator says that it is ready by having a motion open that names the release.
     fn check_readiness(&self, release: Release, rules: &Rules) -> Result<(), Denial> {
         let leavers = Signers::from_iter(self.coming_changes().filter_map(Change::unseats));
-        let staying = self.open.iter().filter(|&(&author, _)| !leavers.contains(author));
+        let staying = self.open.iter().filter(|&(&(author, _), _)| !leavers.contains(author));
         let ready = staying
             .filter(|(_, it)| Release::named_by(&it.motion.changes) == Some(release))
             .count();
@@ -414,8 +436,12 @@ impl Governance {
     /// Takes one that is wanted.
     pub fn take(&mut self, petition: &Petition, present: Present, now @ (height, _): (u64, u64)) {
         match petition {
-            Petition::Motion(signed) => self.take_motion(&signed.message, present, now),
-            Petition::Proposal(signed) => self.take_motion(&signed.message.motion, present, now),
+            Petition::Motion(signed) => {
+                self.take_motion((&signed.message, self.replaced_by(&signed.message)), present, now)
+            }
+            Petition::Proposal(signed) => {
+                self.take_motion((&signed.message.motion, signed.message.replaces), present, now)
+            }
             Petition::Custody(signed) => {
                 self.novices = without(&self.novices, signed.message.validator)
             }
@@ -430,7 +456,12 @@ impl Governance {
         }
     }
 
-    fn take_motion(&mut self, motion: &Motion, present: Present, (height, now_us): (u64, u64)) {
+    fn take_motion(
+        &mut self,
+        (motion, replaced): (&Motion, Option<Digest>),
+        present: Present,
+        (height, now_us): (u64, u64),
+    ) {
         let (id, motion) = (motion.id(), Arc::new(motion.clone()));
         let author = self.authors.entry(motion.validator).or_default();
         (author.next_serial, author.last_motion) = (author.next_serial.wrapping_add(1), id);
@@ -438,7 +469,7 @@ impl Governance {
             author.rested_us = author.rested_us.max(now_us) + OWN_MOTION_EVERY_US;
             return self.schedule(after_notice(&motion, height), motion, present);
         }
-        self.open.remove(&motion.validator);
+        self.open.retain(|_, open| Some(open.id) != replaced);
         if !motion.changes.is_empty() {
             let (approvals, expires_us) = (
                 Signers::from_iter([motion.validator]),
@@ -453,7 +484,7 @@ impl Governance {
                 approved_height: None,
                 rotated: <_>::default(),
             };
-            self.open.insert(open.motion.validator, open);
+            self.open.insert(place_of(&open.motion), open);
         }
     }
 
@@ -465,7 +496,7 @@ impl Governance {
         height: u64,
         step: impl FnOnce(&mut OpenMotion) -> T,
     ) {
-        let Some((&author, open)) = self.open.iter_mut().find(|(_, open)| open.id == *id) else {
+        let Some((&place, open)) = self.open.iter_mut().find(|(_, open)| open.id == *id) else {
             return;
         };
         step(open);
@@ -474,7 +505,7 @@ impl Governance {
         }
         if open.is_approved() && open.awaited().next().is_none() && !open.motion.vacates() {
             let soonest = after_notice(&open.motion, height);
-            self.pass(author, present, soonest);
+            self.pass(place, present, soonest);
         }
     }
 
@@ -493,8 +524,8 @@ impl Governance {
         later.all(|passed| passed.motion.is_own() && !is_named(passed.motion.validator))
     }
 
-    pub fn pass(&mut self, author: ValidatorId, present: Present, soonest: u64) {
-        if let Some(open) = self.open.remove(&author) {
+    pub fn pass(&mut self, place: Place, present: Present, soonest: u64) {
+        if let Some(open) = self.open.remove(&place) {
             self.schedule(soonest, open.motion.clone(), present);
             self.vacating.extend(open.motion.vacates().then_some(open));
         }
@@ -506,7 +537,7 @@ impl Governance {
         for seat in self.vacating.iter().flat_map(|open| seats_staked(&open.motion)) {
             self.stake_revisions.entry(seat).and_modify(|it| *it = it.wrapping_sub(1));
         }
-        self.open.extend(self.vacating.drain(..).map(|open| (open.motion.validator, open)));
+        self.open.extend(self.vacating.drain(..).map(|open| (place_of(&open.motion), open)));
         for passed in self.scheduled.iter_mut().filter(|passed| passed.height <= height) {
             passed.height += SNAPSHOT_HEIGHTS;
         }
@@ -568,7 +599,7 @@ impl Governance {
         let loses_keys = |it: &Change| it.new_identity().map(|(seat, _)| seat).or(it.vacated());
         let silenced = Signers::from_iter(self.enacted.iter().filter_map(loses_keys));
         // One that has had its quorum may wait through several handovers for its turn.
-        self.open.retain(|&author, open| !silenced.contains(author) || open.is_approved());
+        self.open.retain(|&(author, _), open| !silenced.contains(author) || open.is_approved());
         for open in self.open.values_mut().filter(|open| !open.is_approved()) {
             open.approvals =
                 open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();

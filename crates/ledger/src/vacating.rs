@@ -3,7 +3,7 @@
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS};
+use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS, governance::place_of};
 use lattice_protocol::{Change, Hello, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -77,18 +77,18 @@ impl Ledger {
 
     /// Those that have waited longest go first.
     fn pass_vacatings(&mut self, handover: u64) {
-        let turn = |open: &OpenMotion| (open.approved_height, open.motion.validator);
+        let turn = |open: &OpenMotion| (open.approved_height, place_of(&open.motion));
         let mut turns = Vec::from_iter(self.ready_to_vacate(handover).map(turn));
         turns.sort_unstable();
-        for (_, author) in turns {
+        for (_, place) in turns {
             // One that has just passed may have dropped it.
-            let may_pass = self.governance.open.get(&author).is_some_and(|open| {
+            let may_pass = self.governance.open.get(&place).is_some_and(|open| {
                 self.governance.may_overtake(&open.motion, handover)
                     && self.obstacle(open).is_none()
             });
             if may_pass {
                 let present = (&self.rules, &self.seats);
-                Arc::make_mut(&mut self.governance).pass(author, present, handover);
+                Arc::make_mut(&mut self.governance).pass(place, present, handover);
             }
         }
     }

@@ -10,7 +10,12 @@ pub enum RosterState {
     /// The network matches the file, or will by motions that have passed.
     Matched,
     /// So many changes have yet to pass.
-    Pending { changes: usize },
+    Pending {
+        changes: usize,
+        /// What holds some of them up, for people. The rest go ahead.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        obstacles: Vec<String>,
+    },
     /// This motion goes against the file, and may still pass.
     Opposed {
         #[schema(value_type = String)]
@@ -20,13 +25,25 @@ pub enum RosterState {
     Refused { cause: String },
 }
 
+impl RosterState {
+    /// Whether it needs an operator.
+    pub fn is_trouble(&self) -> bool {
+        match self {
+            Self::Matched => false,
+            Self::Pending { obstacles, .. } => !obstacles.is_empty(),
+            Self::Opposed { .. } | Self::Refused { .. } => true,
+        }
+    }
+}
+
 impl fmt::Display for RosterState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Matched => write!(f, "all that the roster file asks for has passed"),
-            Self::Pending { changes: 1 } => write!(f, "the roster file asks for 1 more change"),
-            Self::Pending { changes } => {
-                write!(f, "the roster file asks for {changes} more changes")
+            Self::Pending { changes, obstacles } => {
+                let plural = if *changes == 1 { "" } else { "s" };
+                write!(f, "the roster file asks for {changes} more change{plural}")?;
+                obstacles.iter().try_for_each(|obstacle| write!(f, "; {obstacle}"))
             }
             Self::Opposed { motion } => {
                 write!(f, "motion {motion} goes against the roster file, and may still pass")

@@ -2,7 +2,7 @@
 
 use super::{DiskSpace, Health, Status};
 use crate::history::may_be_left_behind;
-use lattice_node::{Outdated, RosterState, Wait};
+use lattice_node::{Outdated, Wait};
 
 /// The node's loop turns ten times a second at least. Not even a slow disk holds it up this long.
 pub const FROZEN_MS: u64 = 10_000;
@@ -135,10 +135,7 @@ impl Status {
     }
 
     fn roster_trouble(&self) -> Option<String> {
-        self.roster
-            .as_ref()
-            .filter(|it| matches!(it, RosterState::Refused { .. } | RosterState::Opposed { .. }))
-            .map(<_>::to_string)
+        self.roster.as_ref().filter(|it| it.is_trouble()).map(<_>::to_string)
     }
 
     fn slow_disk(&self) -> Option<String> {

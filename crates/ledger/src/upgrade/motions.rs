@@ -3,7 +3,7 @@
 use super::recode;
 use crate::{
     OpenMotion,
-    governance::{Governance, OPEN_FOR_US},
+    governance::{Governance, OPEN_FOR_US, place_of},
     payments::Payments,
 };
 use lattice_frozen::{Inheritance, inheritance as old};
@@ -30,9 +30,9 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
         are_leavers_due: false,
         vacating: old.vacating.iter().map(motion).collect(),
     };
-    for (&author, open) in &old.open {
+    for open in old.open.values() {
         if !may_be_outdated(ledger, open) && governance.seat_in_doubt(&open.motion).is_none() {
-            governance.open.insert(author, motion(open));
+            governance.open.insert(place_of(&open.motion), motion(open));
         }
     }
     governance

@@ -276,6 +276,30 @@ fn a_liar_leaves_only_after_the_verdicts_on_its_plain_reports_and_can_make_no_mo
 }
 
 #[test]
+fn a_flood_of_contested_blocks_puts_a_vacating_off_by_no_more_than_a_block_s_life() {
+    const LEAVER: ValidatorId = 9;
+    let (invalid, mut open) = (reading(Finding::Invalid, 400), Vec::new());
+    // The leaver is the first to report on each block, and the others follow five seconds later.
+    let mut flood = |net: &mut Net, seconds| {
+        for _ in 0..seconds {
+            let block = net.submit();
+            net.after(SECOND, &[report(LEAVER, block, invalid)]);
+            open.push(block);
+            if open.len() > 5 {
+                net.read_all(&Vec::from_iter(0..LEAVER), open.remove(0), invalid);
+            }
+        }
+        assert!(open.iter().all(|it| net.ledger.open_block(it.shard, it.slot).is_some()));
+    };
+    let mut net = Net::new(10, 1, 2);
+    flood(&mut net, 10);
+    net.agree(1, &[vacate(LEAVER)]);
+    assert_eq!((net.end_era(), net.obstacle()), (10, Some(Obstacle::Staked(LEAVER))));
+    flood(&mut net, 60);
+    assert_eq!(net.end_era(), 9, "the flood put it off again");
+}
+
+#[test]
 fn the_votes_of_liars_who_leave_do_not_add_to_those_of_liars_who_stay() {
     let mut net = Net::new(16, 1, 2);
     let (block, _, objector) = net.disputed(Class::Short);
