@@ -55,7 +55,7 @@ class Network(Nodes):
     def reinstall(self, validator: int, is_new: bool = True) -> None:
         if validator in self.processes:
             self.kill(validator)
-        if is_new and self.is_old_a_stand_in and "has switched" not in self.log(validator):
+        if is_new and self.is_old_a_stand_in and "switched to this" not in self.log(validator):
             # A real predecessor would not have left this release's mark. The stand-in puts it back.
             for mark in self.folder.glob(f"data{validator}/protocol-*"):
                 mark.rename(mark.with_name(f"hidden-{mark.name}"))
