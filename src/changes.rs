@@ -3,6 +3,7 @@
 pub mod approve;
 mod motion_file;
 mod network;
+mod past;
 pub mod pending;
 pub mod propose;
 mod public_file;

@@ -30,6 +30,11 @@ const PASSING_ERRORS: [Errno; 11] = [
 #[error("{0}")]
 pub struct Unavailable(pub String);
 
+/// Marks an error as the network's "no" to a request that was in order.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Declined(pub String);
+
 pub fn answer(is_yes: bool) -> ExitCode {
     if is_yes { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -42,6 +47,9 @@ pub fn report(error: anyhow::Error) -> ExitCode {
         return ExitCode::from(OUTPUT_CLOSED);
     }
     tell!("error: {error:#}");
+    if error.is::<Declined>() {
+        return answer(false);
+    }
     let is_transient = error.downcast_ref().is_some_and(ClientError::is_transient);
     let mut causes = error.chain().filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
     let is_unavailable = error.is::<Unavailable>()

@@ -1,6 +1,7 @@
 use super::{
     motion_file,
     network::{Access, Operator},
+    past,
     shown::Shown,
 };
 use crate::{files, keyring::KeyFiles, output::Output};
@@ -44,21 +45,27 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.key.iter().try_for_each(|key| KeyFiles::beside(key).secrets().map(drop))?;
-    let shown = match args.motion.parse() {
+    let (shown, dropped) = match args.motion.parse() {
         Ok(id) => args.online(id)?,
         Err(_) => args.by_file(args.motion.as_ref())?,
     };
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
+    past::ensure_none(&dropped)?;
     match (&args.key, &args.out) {
         (None, _) => tell!("Nothing is signed: give --key to approve it."),
-        (_, Some(out)) => tell!("Wrote {}: anyone can send it with `lattice send`.", out.display()),
+        (_, Some(out)) if shown.iter().all(|it| !it.is_in_force()) => {
+            tell!("Wrote {}: anyone can send it with `lattice send`.", out.display())
+        }
         _ => {}
     }
     Ok(Shown::exit_code(&shown))
 }
 
+/// The motions that are pending or in force, and the ids of the rest.
+type Fates = (Vec<Shown>, Vec<Digest>);
+
 impl Args {
-    fn by_file(&self, path: &Path) -> anyhow::Result<Vec<Shown>> {
+    fn by_file(&self, path: &Path) -> anyhow::Result<Fates> {
         let exists = path == files::STANDARD_INPUT || path.exists();
         ensure!(
             exists,
@@ -71,21 +78,25 @@ impl Args {
             return self.online(motion.id());
         }
         self.sign(&motion, &succession)?;
-        Ok(vec![Shown::new(&motion, &rules)])
+        Ok((vec![Shown::new(&motion, &rules)], Vec::new()))
     }
 
     /// It sends none until it has signed all.
-    fn online(&self, first: Digest) -> anyhow::Result<Vec<Shown>> {
+    fn online(&self, first: Digest) -> anyhow::Result<Fates> {
         self.access.run(async |network| {
             let (mut motions, mut unsent) = (Vec::new(), Vec::new());
-            for id in [&first].into_iter().chain(&self.further) {
+            let ids = [first].into_iter().chain(self.further.iter().copied());
+            let (pending, gone): (Vec<_>, Vec<_>) = ids.partition(|id| network.motion(id).is_ok());
+            for id in &pending {
                 let motion = network.motion(id)?.motion.clone();
                 unsent.extend(self.sign(&motion, &network.succession)?.map(Petition::Approval));
                 motions.push(motion);
             }
             network.send_all(&unsent).await.into_iter().try_for_each(|sent| sent.map(drop))?;
             network.refresh_after(&unsent).await?;
-            Ok(motions.iter().map(|motion| network.show(motion)).collect())
+            let (mut shown, dropped) = network.sort_out(gone).await?;
+            shown.extend(motions.iter().map(|motion| network.show(motion)));
+            Ok((shown, dropped))
         })
     }
 

@@ -16,7 +16,7 @@ use lattice_protocol::{
     Change, Committee, Digest, Motion, Petition, Proposal, Rules, Secret, Signed, StakeChange,
     Succession, ValidatorId,
 };
-use lattice_testnet::scenario::parse_period;
+use lattice_testnet::{scenario::parse_period, tell};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
@@ -255,10 +255,28 @@ impl Network {
                 |it: &&StakeChange| (it.validator, it.amount) == (new.validator, new.amount);
             passed.iter().rfind(is_like).copied().unwrap_or(new).into()
         };
-        Ok(stakes.into_iter().map(earlier).collect())
+        let changes = Vec::from_iter(stakes.into_iter().map(earlier));
+        for new in changes.iter().filter_map(Change::stake).filter(|it| !passed.contains(it)) {
+            self.tell_if_made_before(new);
+        }
+        Ok(changes)
     }
 
-    async fn next_serial(&self, validator: ValidatorId) -> Result<u32, ClientError> {
+    /// Nothing tells a second deposit of the same amount from a command whose answer was lost.
+    fn tell_if_made_before(&self, StakeChange { validator, amount, .. }: StakeChange) {
+        let last = self.succession.handovers().iter().rev().find_map(|handover| {
+            let mut stakes = handover.changes.iter().filter_map(Change::stake);
+            Some((stakes.rfind(|it| it.validator == validator)?.amount, handover.header.height))
+        });
+        if let Some((_, height)) = last.filter(|it| it.0 == amount) {
+            tell!(
+                "Validator {validator}'s stake already changed by {amount:+} after height {height}, and \
+                 this motion changes it AGAIN. If you meant it once, run `lattice propose --withdraw`."
+            );
+        }
+    }
+
+    pub async fn next_serial(&self, validator: ValidatorId) -> Result<u32, ClientError> {
         Ok(persist(async || self.client.validator(validator).await).await?.next_serial)
     }
 

@@ -1,6 +1,7 @@
 use super::{
     motion_file,
     network::{Access, Network},
+    past,
     shown::{Fate, Shown},
 };
 use crate::output::Output;
@@ -15,7 +16,8 @@ Examples:
   lattice pending ID --out motion.json    Save one for operators who approve offline
   lattice pending --wait                  Return once all that is approved is in force
 
-With --wait it exits 1 if such a motion is dropped, and 3 on a timeout.")]
+It exits 1 if a motion that it is given or waits for is dropped, and 3 on a timeout. Without an id it
+cannot know of one that was dropped before it began.")]
 pub struct Args {
     /// Only the motion with this id
     #[arg(value_name = "ID")]
@@ -23,8 +25,8 @@ pub struct Args {
     /// Save it as a new file, for `lattice approve`
     #[arg(long, value_name = "FILE", requires = "motion")]
     out: Option<PathBuf>,
-    /// First wait until the motions that have their approvals are in force
-    #[arg(long, conflicts_with = "motion")]
+    /// First wait until the motions that have their approvals are in force, or the one with the id is
+    #[arg(long, conflicts_with = "out")]
     wait: bool,
     #[command(flatten)]
     access: Access,
@@ -34,6 +36,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let shown: Vec<_> = args.access.run(async |network| {
+        if let Some(id) = args.motion.filter(|_| args.out.is_none()) {
+            return follow_one(network, id, args.wait).await;
+        }
         let dropped = if args.wait { await_approved(network).await? } else { Vec::new() };
         let listed = match &args.motion {
             Some(id) => std::slice::from_ref(network.motion(id)?),
@@ -56,6 +61,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
     Ok(Shown::exit_code(&shown))
+}
+
+async fn follow_one(network: &mut Network, id: Digest, waits: bool) -> anyhow::Result<Vec<Shown>> {
+    let Ok(motion) = network.motion(&id).map(|entry| entry.motion.clone()) else {
+        let (in_force, dropped) = network.sort_out(vec![id]).await?;
+        past::ensure_none(&dropped)?;
+        return Ok(in_force);
+    };
+    network.refresh_until(|it| !waits || !matches!(it.fate(&motion), Fate::Pending(_))).await?;
+    Ok(vec![network.show(&motion)])
 }
 
 /// Returns those that have been dropped.

@@ -4,10 +4,10 @@ use super::{
     shown::{Fate, Shown},
     wishes::Wishes,
 };
-use crate::{keyring::KeyFiles, output::Output};
+use crate::{exit::Declined, keyring::KeyFiles, output::Output};
 use anyhow::{bail, ensure};
-use lattice_api::wire::Stage;
-use lattice_protocol::{Change, Motion};
+use lattice_api::wire::{ErrorCode, Stage};
+use lattice_protocol::{Change, Motion, Petition};
 use lattice_testnet::tell;
 use std::{path::PathBuf, process::ExitCode};
 
@@ -46,23 +46,57 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     keys.secrets()?;
     let shown = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
-        let motion = args.log(network, &operator).await?;
+        let motion = match args.log(network, &operator).await {
+            Ok(motion) => motion,
+            Err(failure) => return args.earlier_success(network).ok_or(failure),
+        };
         if motion.is_own() {
             public_file::renew(&keys, &operator, network, &[]);
         }
-        Ok(network.show(&motion))
+        Ok(vec![network.show(&motion)])
     })?;
-    args.output.print(&shown)?;
-    Ok(Shown::exit_code(&[shown]))
+    shown.iter().try_for_each(|motion| args.output.print(motion))?;
+    Ok(Shown::exit_code(&shown))
 }
 
 fn has_passed(network: &Network, motion: &Motion) -> bool {
     matches!(network.fate(motion), Fate::InForce { .. } | Fate::Pending(Stage::Passed { .. }))
 }
 
+/// The ledger knows a seat's last motion again, so sending a withdrawal once more shows whether it was one.
+async fn earlier_withdrawal(network: &Network, by: &Operator) -> anyhow::Result<Motion> {
+    let validator = by.validator;
+    let Some(serial) = network.next_serial(validator).await?.checked_sub(1) else {
+        bail!("validator {validator} has no open motion, and has never had one");
+    };
+    let motion = Motion { validator, serial, changes: Vec::new() };
+    let signed = by.secret.sign(network.committee().id(), motion.clone());
+    match network.send(&Petition::Motion(signed)).await {
+        Err(refusal) if refusal.code() == Some(ErrorCode::Refused) => bail!(Declined(format!(
+            "validator {validator} has no open motion: its last has passed or was dropped"
+        ))),
+        sent => Ok(sent.map(|_| motion)?),
+    }
+}
+
 impl Args {
+    /// A command may be refused because it has succeeded before. Gives that motion, while it is listed.
+    fn earlier_success(&self, network: &Network) -> Option<Vec<Shown>> {
+        let stated = self.wishes.stated(&network.pending.coming_rules).ok();
+        // Changes of stake alone are never refused for that, and may well be meant a second time.
+        let stated = stated.filter(|it| it.iter().any(|change| change.stake().is_none()));
+        let changes = stated.filter(|it| network.has_made(it))?;
+        tell!("Nothing is proposed, since these changes have passed already.");
+        let passed = network.pending.motions.iter().filter(|it| it.has_passed());
+        let motion = passed.map(|it| &it.motion).rfind(|it| it.changes.starts_with(&changes));
+        Some(Vec::from_iter(motion.map(|it| network.show(it))))
+    }
+
     /// New rules are made again for as long as others pass before they are safely in the log.
     async fn log(&self, network: &mut Network, by: &Operator) -> anyhow::Result<Motion> {
+        if self.wishes.withdraw && network.open_motion_of(by.validator, &[]).is_none() {
+            return earlier_withdrawal(network, by).await;
+        }
         // Read once, or a change that passed meanwhile could be made a second time.
         let wished = self.wishes.changes(&network.pending.coming_rules)?;
         let stakes = network.with_revisions(&wished).await?;
@@ -77,7 +111,8 @@ impl Args {
             let replaced = open.filter(|_| self.replace || self.wishes.withdraw);
             let outcome = network.propose(by, changes, None).await;
             if let Some(old) = replaced.filter(|old| outcome.is_err() && has_passed(network, old)) {
-                bail!("it is too late, since the motion has passed:\n{}", network.show(&old));
+                let passed = network.show(&old);
+                bail!(Declined(format!("it is too late, since the motion has passed:\n{passed}")));
             }
             let is_outdated = has_rules && network.pending.coming_rules != coming;
             if !is_outdated || outcome.as_ref().is_ok_and(|it| network.fate(it) != Fate::Dropped) {
@@ -100,9 +135,6 @@ impl Args {
         network.check_addresses(changes)?;
         let is_own = Motion { validator, serial: 0, changes: changes.to_vec() }.is_own();
         match network.open_motion_of(validator, changes) {
-            None if self.wishes.withdraw => bail!(
-                "validator {validator} has no open motion, and one that has passed cannot be withdrawn"
-            ),
             Some(_) if is_own && self.replace => {
                 bail!("a validator's own move replaces no motion: use --withdraw for that")
             }

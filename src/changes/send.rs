@@ -1,4 +1,4 @@
-use super::{network::Access, shown::Shown};
+use super::{network::Access, past, shown::Shown};
 use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
 use lattice_protocol::{Approval, Petition, Signed};
@@ -12,7 +12,7 @@ Examples:
   lattice send approvals/*.json
 
 It needs no key, and sending one again is safe. It sends all that it can, and exits 2 if the node
-refuses any, and 1 if a motion is dropped meanwhile.")]
+refuses any, and 1 if a motion has been dropped.")]
 pub struct Args {
     /// Files from `lattice approve --out`
     #[arg(value_name = "FILE", required = true)]
@@ -26,20 +26,25 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
     let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    let (outcomes, shown) = args.access.run(async |network| {
+    let (outcomes, gone, (shown, dropped)) = args.access.run(async |network| {
         let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
         let pending = ids.iter().flat_map(|id| network.motion(id));
         let motions: Vec<_> = pending.map(|entry| entry.motion.clone()).collect();
+        let gone = Vec::from_iter(ids.iter().copied().filter(|id| network.motion(id).is_err()));
         let petitions = Vec::from_iter(approvals.iter().copied().map(Petition::Approval));
         let outcomes = network.send_all(&petitions).await;
         let confirmed = petitions.into_iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
         network.refresh_after(&Vec::from_iter(confirmed.map(|(petition, _)| petition))).await?;
-        Ok((outcomes, Vec::from_iter(motions.iter().map(|motion| network.show(motion)))))
+        let (mut shown, dropped) = network.sort_out(gone.clone()).await?;
+        shown.extend(motions.iter().map(|motion| network.show(motion)));
+        Ok((outcomes, gone, (shown, dropped)))
     })?;
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
     let (mut refused, mut has_node_failed) = (0, false);
-    for (path, outcome) in args.approvals.iter().zip(outcomes) {
-        if let Err(cause) = outcome {
+    for ((path, approval), outcome) in args.approvals.iter().zip(&approvals).zip(outcomes) {
+        if let Err(cause) = outcome
+            && (cause.is_node_failure() || !gone.contains(&approval.message.motion))
+        {
             tell!("{}: {cause}", files::name(path));
             refused += 1;
             has_node_failed |= cause.is_node_failure();
@@ -47,5 +52,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     ensure!(!has_node_failed, Unavailable("the node has failed; ask another".into()));
     ensure!(refused == 0, "{refused} of {} approvals did not count", approvals.len());
+    past::ensure_none(&dropped)?;
     Ok(Shown::exit_code(&shown))
 }

@@ -57,6 +57,10 @@ impl Shown {
         }
     }
 
+    pub fn is_in_force(&self) -> bool {
+        matches!(self.fate, Some(Fate::InForce { .. }))
+    }
+
     /// No command succeeds by a motion that has been dropped.
     pub fn exit_code(all: &[Self]) -> ExitCode {
         exit::answer(all.iter().all(|shown| shown.fate != Some(Fate::Dropped)))

@@ -163,6 +163,30 @@ impl Wishes {
 
     /// Seats come first, so that a change of such a seat's stake is its new operator's.
     pub fn changes(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
+        let changes = self.stated(coming)?;
+        ensure!(
+            changes.iter().all(|change| change.new_rules() != Some(coming)),
+            "the rules are so already, or will be by a motion that has passed"
+        );
+        let wished = changes.len();
+        let changes = with_fitting_rules(coming, changes);
+        ensure!(
+            wished != MAX_MOTION_CHANGES || changes.len() == wished,
+            "the new size needs other rules, and a motion holds at most {MAX_MOTION_CHANGES} changes with that one"
+        );
+        for rules in changes.iter().filter_map(Change::new_rules) {
+            let Rules { validators, backers, checkers, .. } = rules;
+            ensure!(
+                self.amend(rules)? == *rules,
+                "those rules do not suit {validators} validators; the nearest that do have backers={backers} and checkers={checkers}"
+            );
+            check_rules(rules).map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
+        }
+        Ok(changes)
+    }
+
+    /// Without the rules that a new size needs.
+    pub fn stated(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
         let retired = self.retire_shard.iter().map(|&shard| Change::RetireShard { shard });
         let mut shards = Vec::from_iter(self.add_shard.iter().cloned().chain(retired));
         shards.sort_by_key(Change::shard);
@@ -181,26 +205,7 @@ impl Wishes {
             ensure!(subjects.insert(subject.clone()), "{subject} is changed twice");
         }
         if !self.rule.is_empty() {
-            let rules = self.amend(coming)?;
-            ensure!(
-                rules != *coming,
-                "the rules are so already, or will be by a motion that has passed"
-            );
-            changes.push(Change::Rules(rules));
-        }
-        let wished = changes.len();
-        let changes = with_fitting_rules(coming, changes);
-        ensure!(
-            wished != MAX_MOTION_CHANGES || changes.len() == wished,
-            "the new size needs other rules, and a motion holds at most {MAX_MOTION_CHANGES} changes with that one"
-        );
-        for rules in changes.iter().filter_map(Change::new_rules) {
-            let Rules { validators, backers, checkers, .. } = rules;
-            ensure!(
-                self.amend(rules)? == *rules,
-                "those rules do not suit {validators} validators; the nearest that do have backers={backers} and checkers={checkers}"
-            );
-            check_rules(rules).map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
+            changes.push(Change::Rules(self.amend(coming)?));
         }
         Ok(changes)
     }

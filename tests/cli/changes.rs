@@ -267,6 +267,46 @@ fn a_move_mends_a_stale_key_and_a_rotation_a_stale_address() {
 }
 
 #[test]
+fn a_repeated_command_exits_by_what_has_become_of_its_motion() {
+    let steps = [
+        ("approve $gone $b --out late.approval", 0, "Wrote"),
+        ("propose $a --withdraw", 0, "has withdrawn"),
+        ("propose $a --withdraw", 0, "has withdrawn"),
+        ("approve $gone $b", 1, "was dropped"),
+        ("approve $(printf %064d 0) $b", 1, "or never was"),
+        ("send late.approval", 1, "was dropped"),
+        ("pending $gone --wait", 1, "was dropped"),
+        ("approve $rule $a --out good.approval", 0, "Wrote"),
+        ("approve $rule $stake $a", 0, "2 of 3"),
+        ("approve $gone $rule $stake $d", 1, "passed, and in force after"),
+        ("propose $b --withdraw", 1, "its last has passed"),
+        ("propose $b --rule depth=3s", 0, "passed already"),
+        ("pending $rule --wait", 0, "state    in force"),
+        ("pending $stake --wait", 0, "state    in force"),
+        ("propose $b --rule depth=3s", 0, "passed already"),
+        ("send good.approval", 0, "state    in force"),
+        ("approve $rule $open $a", 0, "2 of 3"),
+        ("propose $c --stake 1=+5", 0, "AGAIN"),
+    ];
+    let mut script = format!(
+        r#"{CODE}
+        a="--key alice/alice.key" b="--key bob/bob.key" c="--key carol/carol.key" d="--key dave/dave.key"
+        id_of() {{ lattice propose "$@" --json | cut -d '"' -f 4; }}
+        gone=$(id_of $a --rule floor=50ms) rule=$(id_of $b --rule depth=3s)
+        stake=$(id_of $c --stake 1=+5) open=$(id_of $d --stake 2=+7)
+        "#
+    );
+    script.extend(steps.map(|(command, ..)| format!("echo @; code lattice {command}\n")));
+    let printed = follow_the_manual(&Folder::new(), &script);
+    let answers = Vec::from_iter(printed.split("@\n").skip(1));
+    assert_eq!(answers.len(), steps.len());
+    for ((command, code, words), answer) in steps.iter().zip(answers) {
+        let is_right = answer.contains(words) && answer.contains(&format!("exit {code}\n"));
+        assert!(is_right, "{command}: {answer}");
+    }
+}
+
+#[test]
 fn mistaken_motions_are_refused_with_their_cause() {
     let cases = [
         ("propose $a --seat 4=erin.pub", "there is no validator 4"),
@@ -291,12 +331,10 @@ fn mistaken_motions_are_refused_with_their_cause() {
         ("rotate --key erin.key", "not the key of any validator"),
         ("pending --genesis other.json", "the node is in network"),
         ("approve 1234 $a", "neither a file nor a motion's id"),
-        ("approve $(printf %064d 0) $a", "is not pending"),
         ("send genesis.json", "is not an approval"),
         ("propose --key bob/bob.key --rule checkers=3", "give --replace"),
         ("propose --key bob/bob.key --address 1=127.0.0.1:7611 --replace", "replaces no motion"),
         ("approve motion.json --genesis other.json", "is for network"),
-        ("send late.approval", "no such open motion"),
     ];
     let mut steps = format!(
         r#"{CODE}
@@ -311,7 +349,6 @@ fn mistaken_motions_are_refused_with_their_cause() {
         id=$(lattice propose --key bob/bob.key --rule floor=50ms --json | cut -d '"' -f 4)
         lattice propose --key bob/bob.key --rule floor=50ms | grep $id
         lattice pending $id --out motion.json
-        lattice approve motion.json $a --out late.approval
         lattice propose --key bob/bob.key --rule checkers=2 --replace
         "#
     );

@@ -584,14 +584,14 @@ fn approve_waits_for_a_node_that_has_yet_to_see_the_motion() {
     folder().run(&format!("{approve} {behind}"), 0);
     let cut_off = node(cut_off);
     folder().run(&format!("{approve} {cut_off} --timeout 2s"), 3);
-    folder().says(&format!("{approve} {}", node(|_, _| None)), 2, "is not pending");
+    folder().says(&format!("{approve} {}", node(|_, _| None)), 1, "is not pending");
 }
 
 #[test]
 fn approve_outlasts_a_request_that_is_lost() {
     let lossy =
         node(|path, times| (path == "/health" && times == 0).then_some((LOST, Value::Null)));
-    folder().says(&format!("approve {} --key v3.key {lossy}", Digest::default()), 2, "not pending");
+    folder().says(&format!("approve {} --key v3.key {lossy}", Digest::default()), 1, "not pending");
 }
 
 #[test]

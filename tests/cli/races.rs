@@ -107,7 +107,7 @@ async fn a_motion_that_passes_first_is_not_called_withdrawn_or_replaced() {
         let id = network.nearly_pass(&format!("--address 3=127.0.0.1:{port}"));
         let (command, rival) =
             (format!("propose --key v0.key {wish}"), format!("approve {id} --key v2.key"));
-        let printed = network.race(&command, 2, &rival);
+        let printed = network.race(&command, 1, &rival);
         assert!(printed.contains("too late") && printed.contains(&id), "{printed}");
     }
     assert!(!network.run("pending", 0).contains("floor"));

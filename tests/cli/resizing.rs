@@ -88,11 +88,11 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
     let printed = follow_the_manual(&folder, &steps.join("\n"));
 
     let codes: Vec<_> = printed.lines().filter_map(|line| line.strip_prefix("exit ")).collect();
-    assert_eq!(codes, ["0", "2", "2", "2", "2", "2", "2"], "{printed}");
+    assert_eq!(codes, ["0", "2", "2", "2", "0", "2", "2"], "{printed}");
     for expected in [
         "shard 0, slot 2: the shard has been retired",
         "a new shard must have the next number, which is 2",
-        "shard 0 is retired, or will be",
+        "these changes have passed already",
         "produces for shards [1]",
         "the amount needs a sign",
         "there is no validator 4",
