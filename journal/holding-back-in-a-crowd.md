@@ -27,15 +27,15 @@ The model is 150 real links behind one queue of 20,000 datagrams a second that h
 | That ping goes to the last peer that was in time | 28 | 14 | Over 30 | |
 | A node that hears three peers and gets no echo holds back for 10 s before it searches all | 14 | 5 | 34 | 100 still halt at 8,000 and 12,000 packets a second |
 | Soundings and calls about eras pay, and "late" goes by the last minute's lowest round trip | | | | 100 recover at both. **900 halt again** after the pause, at a load of 400 |
-| New questions leave at 80 a second, in turns | 1 | 4 | 27 | See [the results](one-queue-for-all-lines.md#the-fix) |
+| New questions leave at 80 a second, in turns | 1 | 4 | 27 | 64 recover. [900 still halt](one-queue-for-all-lines.md#the-fix) |
 
 I nearly stopped after the first step, since the run of 900 passed. The model then showed that the leaks which were left could hold the queue at one length.
 
 The lowest round trip mended my worst mistake. I had judged lateness by the usual round trip, which grows with the queue. Real nodes settled at round trips of 1 to 5 s, took those for timely, and searched on.
 The model hid that, since its queue jumps and does not creep. The three changes of that step were not measured apart.
 
-In the second halt of 900, the queues held 20 to 70 MB and the nodes still offered 140,000 packets a second. Votes and prods were the largest named part. I take the cause to be the volunteers who collect
-votes to end a term: up to 25 begin in a second, and the first question to each peer was free.
+In the second halt of 900, the queues held 20 to 70 MB and the nodes still offered 140,000 packets a second. Votes and prods were the largest named part. I took the cause to be the volunteers who collect
+votes to end a term: up to 25 begin in a second, and the first question to each peer was free. Pacing those did not end it.
 
 Among 900 links with 60,000 datagrams a second, the three times were 29 s, over 60 and over 60 without the rule, and 4, 6 and 48 s before the last two steps. A full queue takes several times its length to drain, since each ping in it draws an echo.
 

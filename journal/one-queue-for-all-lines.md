@@ -47,6 +47,21 @@ A cut gives no echo, and a queue gives a late one. A node that has had late echo
 second for the whole network. That covers checks, searches, second copies, soundings, calls about eras, and copies of a question that may still be queued. New questions leave at 80 a second. A check that cannot be paid for ends with
 no result. Proposals, votes, certificates and a leader's prods for its own view are never held back. [The steps to this rule](holding-back-in-a-crowd.md) have their own entry.
 
+**It does not end the halt among 900 after the pause.** These runs had one root and 32 cores, beside other work.
+
+| Code | Trigger | Result |
+|---|---|---|
+| Before new questions were paced | None; seeds 7177 and 8101 to 8104 | All held, with longest waits of 10.1, 18.6, 7.0, 6.2 and 4.6 s |
+| The first version | Pause, twice, on 23 cores | Held, 23 and 18 s |
+| Before new questions were paced | Pause | **Not done 72 s after it** |
+| As it is now | Pause | **The same** |
+
+The first row proves little, since 0.5.0 also held on this host without a trigger. I do not know whether the first version was better or luckier.
+
+In what is left, the queues hold 20 to 80 MB where they held 220, and 20 to 100 lines drop where all did. The root stays full, and a leader still gets too small a share.
+My guess is that serving lines in turn keeps the echoes of light senders timely, so that most nodes never hold back, and a volunteer prods at full speed until its own queue is long.
+Things to try: fewer volunteers while a term is already being collected, and no copy of the certificate with each of a new leader's polls for locks.
+
 ## The tests
 
 - `a_queue_that_all_share_drains_after_a_hiccup_of_any_length` stops a shared queue for 0.5 to 8 s among 150 links in virtual time. `.ci/checks/links-900` does so among 900. Both fail if the allowance refuses nothing.
@@ -63,6 +78,7 @@ no result. Proposals, votes, certificates and a leader's prods for its own view 
 
 ## Cost, and what is left
 
+- The halt above. No test shows it yet: it takes 900 real processes, and the model has one queue and no turns.
 - If all paths become over twice as long plus 0.4 s, a large network takes that for a queue for a minute, and finds detours slowly meanwhile. This is by reading.
 - A start of all 900 behind the one root took over 90 s with the first version of the fix. Its questions alone are millions of packets. I did not run that again.
 - The usual 100,000 drops come mostly from soundings' trains, which are meant to overflow. Behind the root they also mislead: a few nodes measured 5 or 240 Mbit/s, and after a pause a tenth measured under 30.
