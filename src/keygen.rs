@@ -28,24 +28,38 @@ struct Written {
     secret_file: PathBuf,
     public_file: PathBuf,
     signing_key: HexBytes<32>,
+    #[serde(rename = "kept", skip_serializing_if = "std::ops::Not::not")]
+    is_kept: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(args.name.file_name().is_some(), "{} names no file", args.name.display());
     let [secret_file, public_file] = ["key", "pub"].map(|end| args.name.with_added_extension(end));
-    for file in [&secret_file, &public_file] {
-        ensure!(!file.exists(), "{} exists already, and keys are never replaced", file.display());
+    let existing = if secret_file.exists() { &secret_file } else { &public_file }.display();
+    ensure!(!public_file.exists(), "{existing} exists already, and keys are never replaced");
+    // A secret without its public file is what an interrupted run leaves.
+    let is_kept = secret_file.exists();
+    let secret = if is_kept { key_files::read_secret(&secret_file)? } else { Secret::generate() };
+    if !is_kept {
+        key_files::write_secret(&secret_file, &secret, None)?;
     }
-    let secret = Secret::generate();
-    key_files::write_secret(&secret_file, &secret, None)?;
     files::create_json(&public_file, 0o644, &PublicFile::new(&secret, args.address))?;
-    args.output.print(&Written { secret_file, public_file, signing_key: secret.signing_key() })?;
+    args.output.print(&Written {
+        secret_file,
+        public_file,
+        signing_key: secret.signing_key(),
+        is_kept,
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
 impl fmt::Display for Written {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Wrote {}: keep it on this machine.", self.secret_file.display())?;
+        let secret_file = self.secret_file.display();
+        match self.is_kept {
+            true => writeln!(f, "Kept {secret_file}, which existed: this is not a new key."),
+            false => writeln!(f, "Wrote {secret_file}: keep it on this machine."),
+        }?;
         write!(
             f,
             "Wrote {}: send it to whoever builds the genesis, or proposes the key.",

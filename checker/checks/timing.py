@@ -57,9 +57,19 @@ def check(history: History, findings: Findings) -> None:
 def _submissions(history: History) -> dict[Place, float]:
     """When the scenario's blocks were due, and when we first sent one of ours.
 
-    Ours are sent again until they are in the log, so a wait at the door counts.
+    Ours are sent again until they are in the log, so a wait at the door counts. None is owed a
+    verdict if it was refused, and a handover shows that its shard was retired.
     """
-    return {place: block["submitted_s"] for place, block in history.known_blocks().items()}
+    times_us = [handover["header"]["time_us"] + 1 for handover in history.eras.handovers]
+    refused = {formats.place(post.body["message"]) for post in history.blocks if post.status == 422}
+    taken = {formats.place(post.body["message"]) for post in history.blocks if is_in(post)}
+    retired = {
+        place
+        for place in refused - taken
+        if not all(history.eras.was_open(place[0], time_us) for time_us in times_us)
+    }
+    blocks = history.known_blocks().items()
+    return {place: block["submitted_s"] for place, block in blocks if place not in retired}
 
 
 def _seated_throughout(seatings: Seatings, start: float) -> frozenset[int]:

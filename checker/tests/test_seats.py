@@ -11,10 +11,12 @@ from checker.scenario import Fault
 from checker.tests.sample import (
     CLAIMS_US,
     Sample,
+    block,
     evidence,
     finalized,
     get,
     identity,
+    post,
     proved,
     report,
     verdicts,
@@ -38,8 +40,8 @@ GROWTH: Step = adding(4, 5), (0, 1, 3)
 SHRINKING: Step = vacating(1, 2), (0, 1, 4, 5)
 
 
-def broken(steps: list[Step], signers: tuple[int, ...], **dispute: Json) -> list[str]:
-    """Of a record with one dispute, which `signers` prove after these handovers."""
+def sample_after(steps: list[Step], signers: tuple[int, ...], **dispute: Json) -> Sample:
+    """A record with one dispute, which `signers` prove after these handovers."""
     final = verdicts()[:2]
     final[1] |= dispute
     verdict, handovers = proved(final, 1), []
@@ -55,7 +57,11 @@ def broken(steps: list[Step], signers: tuple[int, ...], **dispute: Json) -> list
     sample = Sample()
     sample.claims[0] |= {"claims_us": CLAIMS_US * 2}
     sample.exchanges, sample.events = {"read": get(0, 11, "/v1/verdicts/0/1", verdict)}, []
-    return check_record(sample.record(), []).broken()
+    return sample
+
+
+def broken(steps: list[Step], signers: tuple[int, ...], **dispute: Json) -> list[str]:
+    return check_record(sample_after(steps, signers, **dispute).record(), []).broken()
 
 
 def life(logged_us: int) -> Json:
@@ -65,6 +71,16 @@ def life(logged_us: int) -> Json:
 def reports_with(*witnesses: int) -> list[Json]:
     added = (evidence("escalation", report(seat, "invalid")) for seat in witnesses)
     return [*verdicts()[1]["reports"], *added]
+
+
+class Shards(unittest.TestCase):
+    def test_only_a_retirement_excuses_a_refused_block(self) -> None:
+        retirement: Step = [{"retire-shard": {"shard": 0}}], (0, 1, 3)
+        for steps, is_late in (([retirement], False), ([], True)):
+            sample = sample_after(steps, (0, 1, 3))
+            later = get(0, 200, "/v1/verdicts/0/1", sample.exchanges["read"].answer)
+            sample.exchanges |= {"refused": post(12, block(77), 422), "later": later}
+            self.assertEqual("deadline" in check_record(sample.record(), []).broken(), is_late)
 
 
 class Certificates(unittest.TestCase):

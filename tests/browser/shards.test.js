@@ -85,23 +85,22 @@ test("a restarted node shows what another does, and the pages, the API and the m
   const shards = await ranking();
   assert.deepEqual(shards, await ranking(other.api));
   assert.ok(shards.every((it) => it.recent_verdicts > 0 || it.shard === SHARDS));
-  const waits = shards.map((it) => Math.max(it.longest_wait_us ?? 0, it.state.open_wait_us ?? 0));
+  const inUse = shards.filter((it) => !it.state.retired || it.state.open_wait_us !== null);
+  const waits = inUse.map((it) => Math.max(it.longest_wait_us ?? 0, it.state.open_wait_us ?? 0));
   assert.deepEqual(waits, [...waits].sort((a, b) => b - a));
 
-  const listed = [];
   await page.reload();
-  for (;;) {
-    await assertFitsAPhone(page);
-    const rows = page.locator("#ranking tbody tr");
-    listed.push(...(await rows.evaluateAll((all) => all.map((row) => [row.dataset.key, row.children[1]?.textContent]))));
-    if ((await page.locator("#shorter").count()) === 0) break;
-    await Promise.all([page.waitForEvent("load"), page.locator("#shorter").click()]);
-  }
-  assert.deepEqual(listed.map(([key]) => Number(key)), shards.map((it) => it.shard));
+  await assertFitsAPhone(page);
+  const rows = page.locator("#ranking tbody tr");
+  const cells = await rows.evaluateAll((all) => all.map((row) => [row.dataset.key, row.children[1]?.textContent]));
+  const listed = new Map(cells.map(([key, wait]) => [Number(key), microseconds(wait ?? "")]));
+  assert.deepEqual([cells.length, listed.size], [shards.length, shards.length]);
   const metrics = await (await fetch(`${node}/metrics`)).text();
-  for (const [rank, { shard, longest_wait_us, state }] of shards.entries()) {
+  for (const { shard, longest_wait_us, state } of shards) {
     if (longest_wait_us === null) continue;
-    assert.ok(Math.abs(microseconds(listed[rank]?.[1] ?? "") / longest_wait_us - 1) < 0.01, `shard ${shard}`);
+    // The page adds the outages that its node saw, and none counts under 2 s.
+    const added = (listed.get(shard) ?? NaN) - longest_wait_us;
+    assert.ok(Math.abs(added / longest_wait_us) < 0.01 || added > 1.9e6, `shard ${shard}`);
     const series = `lattice_shard_longest_wait_seconds{shard="${shard}"} ${longest_wait_us / 1e6}\n`;
     assert.equal(metrics.includes(series), !state.retired, series);
   }

@@ -41,6 +41,15 @@ fn a_secret_is_private_and_never_replaced_or_shown() {
 }
 
 #[test]
+fn a_keygen_that_was_interrupted_can_be_repeated() {
+    let folder = keys();
+    let files = ["v0.key", "v0.pub"].map(|name| folder.read(name));
+    fs::remove_file(folder.path("v0.pub")).unwrap();
+    folder.says("keygen v0 --address 127.0.0.1:7600", 0, "Kept v0.key");
+    assert_eq!(["v0.key", "v0.pub"].map(|name| folder.read(name)), files);
+}
+
+#[test]
 fn an_address_needs_a_host_and_a_port() {
     let folder = Folder::new();
     for address in ["192.0.2.1", "192.0.2.1:0", ":7600", "http://a.example:7600", "::1:7600"] {

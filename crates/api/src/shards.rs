@@ -46,10 +46,28 @@ pub struct Shards(Mutex<BTreeMap<u16, (Vec<Outline>, u64)>>);
 
 impl Shards {
     pub fn list(&self, history: &Proved) -> ShardList {
+        let now_us = history.header().time_us;
+        self.list_timed(history, |from_us, to_us| to_us.unwrap_or(now_us) - from_us)
+    }
+
+    /// With waits by another clock than the log's. `wait_us` gives the time from one log time to
+    /// another, or to now.
+    pub fn list_timed(
+        &self,
+        history: &Proved,
+        wait_us: impl Fn(u64, Option<u64>) -> u64,
+    ) -> ShardList {
         let (header, states) = (history.header(), history.any_ledger().map(states));
         let entry = |shard: u16| {
-            let state = states.as_ref().map(|all| all[usize::from(shard)]);
-            self.window(history, shard).entry(shard, state)
+            let state = states.as_ref().map(|all| all[usize::from(shard)]).map(|state| {
+                let logged_us = state.open_wait_us.map(|us| header.time_us.saturating_sub(us));
+                ShardState { open_wait_us: logged_us.map(|us| wait_us(us, None)), ..state }
+            });
+            let mut window = self.window(history, shard);
+            for it in &mut window.verdicts {
+                it.wait_us = wait_us(it.closed_us - it.wait_us, Some(it.closed_us));
+            }
+            window.entry(shard, state)
         };
         let mut shards = Vec::from_iter((0..history.shard_count()).map(entry));
         shards.sort_by_key(|entry| Reverse(rank(entry, header.time_us)));
@@ -122,7 +140,11 @@ impl Window {
 fn rank(entry: &ShardEntry, now_us: u64) -> (bool, Option<u64>) {
     let open_wait_us = entry.state.and_then(|state| state.open_wait_us);
     let has_closed_lately = entry.last_closed_us.is_some_and(|at| now_us < at + IDLE_AFTER_US);
-    (open_wait_us.is_some() || has_closed_lately, entry.longest_wait_us.max(open_wait_us))
+    let is_retired = entry.state.is_some_and(|state| state.retired);
+    (
+        open_wait_us.is_some() || (has_closed_lately && !is_retired),
+        entry.longest_wait_us.max(open_wait_us),
+    )
 }
 
 fn shard_of(alarm: &AlarmRecord) -> Option<u16> {

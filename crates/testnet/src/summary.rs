@@ -274,7 +274,7 @@ impl Summary {
             dropped_by_uplinks: measured.dropped,
             nodes_checked: checked,
             nodes_silent: records
-                .all_silences()
+                .unplanned_silences()
                 .iter()
                 .map(|s| s.validator)
                 .collect::<BTreeSet<_>>()

@@ -42,8 +42,8 @@ pub struct ShardList {
     /// The final height of this view, and its log time.
     pub height: u64,
     pub time_us: u64,
-    /// The longest wait first, be it a verdict's or an open block's. Shards with no open block, and
-    /// no verdict for ten minutes, come last.
+    /// The longest wait first, be it a verdict's or an open block's. Shards with no open block come
+    /// last if they are retired, or have had no verdict for ten minutes.
     pub shards: Vec<ShardEntry>,
 }
 

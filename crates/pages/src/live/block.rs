@@ -10,7 +10,7 @@ use super::{
 use crate::{
     dispute::{Dispute, opening},
     plot,
-    view::{alarm_badge, decision_badge, duration, figures},
+    view::{alarm_badge, counted, decision_badge, duration, figures},
 };
 use axum::{
     extract::State,
@@ -64,6 +64,11 @@ fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Conten
             &api.progress_of_open(history, block),
         )));
     }
+    if ledger.retired_shards().contains(&shard) && history.find(shard, slot)?.is_none() {
+        let why =
+            format!("shard {shard} is retired and takes no blocks, and had none in slot {slot}");
+        return Err(ErrorCode::NotFound.because(why));
+    }
     let verdict = history.verdict_of_logged(shard, slot)?;
     let progress = api.progress_of_verdict(&verdict);
     Ok(Content::fixed(closed(history, &rules_of(history, &verdict)?, title, &verdict, &progress)))
@@ -86,7 +91,11 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
         @if block.dispute().is_some() { section {
             h2 { "Estimates so far" }
             p.story { (opening(ledger.rules_of(block), &block.evidence, validator_link)) }
-            p.muted { "Nothing here is final: the bounds move as reports come in." }
+            p.muted {
+                "Nothing here is final: the bounds move as reports come in. The rows count reports, and "
+                (block.backers.iter().filter(|&&id| block.has_reported(id)).count()) " of "
+                (counted(block.backers.len(), "backer")) " sent one so far."
+            }
             (plot::dispute(ledger.rules_of(block), &block.evidence))
         } }
     }

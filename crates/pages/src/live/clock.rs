@@ -1,7 +1,7 @@
 //! How long ago things happened. Log time stands still in an outage, so it cannot say that alone.
 
 use crate::view::span;
-use lattice_api::{Api, History};
+use lattice_api::{Api, History, wire::ShardEntry};
 
 pub struct Clock<'a> {
     api: &'a Api,
@@ -20,6 +20,15 @@ impl<'a> Clock<'a> {
     /// The real time since a log time, with the outages that this node has seen.
     pub fn since_us(&self, at_us: u64) -> u64 {
         self.api.real_time_us(at_us, self.now_us) + self.stale_us
+    }
+
+    /// Ranked by their waits in real time.
+    pub fn shards(&self, history: &History) -> Vec<ShardEntry> {
+        let wait_us = |from_us, to_us| match to_us {
+            Some(to_us) => self.api.real_time_us(from_us, to_us),
+            None => self.since_us(from_us),
+        };
+        self.api.shards().list_timed(history, wait_us).shards
     }
 
     pub fn ago(&self, at_us: u64) -> String {

@@ -10,7 +10,7 @@ use maud::html;
 use std::time::Instant;
 
 /// Fewer could fit several blocks.
-const FEWEST_DIGITS: usize = 16;
+pub const FEWEST_DIGITS: usize = 16;
 
 enum Outcome {
     Found(BlockRef),
@@ -18,12 +18,12 @@ enum Outcome {
     Unsearched(u64),
 }
 
-/// The digest, or the beginning of one, that `text` is.
-pub fn parse(text: &str) -> Option<String> {
+/// The digest, or the beginning of one, that `text` is, if it has at least so many digits.
+pub fn parse(text: &str, fewest: usize) -> Option<String> {
     let text = text.trim().to_lowercase();
     let digits = text.trim_start_matches("block").trim_start().trim_start_matches("0x");
     let is_hex = digits.bytes().all(|digit| digit.is_ascii_hexdigit());
-    (is_hex && (FEWEST_DIGITS..=64).contains(&digits.len())).then(|| digits.into())
+    (is_hex && (fewest..=64).contains(&digits.len())).then(|| digits.into())
 }
 
 /// Among the open blocks, and the verdicts below `before`.

@@ -2,7 +2,7 @@
 
 use super::{
     Clock, Content, alarms, block_link, changes, frame, grid::grid, history, progress::oldest,
-    validator_link,
+    validator_link, validators::flags,
 };
 use crate::{
     plot::{self, colour},
@@ -24,7 +24,7 @@ pub async fn page(State(api): State<Api>) -> Response {
         let validators = ValidatorEntry::all(ledger);
         let clock = Clock::new(&api, &history);
         let body = html! {
-            section #progress { (progress(&status, &ValidatorEntry::among(&validators, status.validator))) }
+            section #progress { (progress(&history, &status, &ValidatorEntry::among(&validators, status.validator))) }
             (changes::notice(ledger))
             section #open { h2 { "Open disputes" } (open_disputes(&api, &history, &clock)) }
             section #waiting {
@@ -51,7 +51,7 @@ pub async fn page(State(api): State<Api>) -> Response {
     frame(&api, "Overview", content)
 }
 
-fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
+fn progress(history: &History, status: &Status, own: &ValidatorEntry) -> Markup {
     let unknown = || "–".to_owned();
     let headroom = status.margin.map(|margin| format!("{:.2}×", margin.headroom));
     html! {
@@ -65,10 +65,15 @@ fn progress(status: &Status, own: &ValidatorEntry) -> Markup {
         @if let Some(margin) = status.margin.filter(|margin| margin.warning) {
             p.notice {
                 "This validator's estimate for block " (block_link(margin.shard, margin.slot))
-                " was far from the others', on the " (word(&margin.side)) " side. That costs no stake."
+                " was far from the others', on the " (word(&margin.side)) " side."
+                @match history.find(margin.shard, margin.slot) {
+                    Ok(Some(it)) if it.slashed.contains(&own.validator) => " It was slashed for its report on that block.",
+                    Ok(Some(_)) => " That costs no stake.",
+                    _ => {}
+                }
             }
         }
-        @for flag in own.flags() { p.notice { "This validator, " (validator_link(own.validator)) ", is flagged: " (flag) "." } }
+        @for flag in flags(own) { p.notice { "This validator, " (validator_link(own.validator)) ", is flagged: " (flag) "." } }
     }
 }
 

@@ -1,6 +1,10 @@
 //! The search box, and the page for an address that leads nowhere.
 
-use super::{Content, block_path, digests, frame, shard_path, validator_path};
+use super::{
+    Content, block_path,
+    digests::{self, FEWEST_DIGITS},
+    frame, shard_path, validator_path,
+};
 use axum::{
     extract::State,
     http::{HeaderMap, StatusCode, Uri, header::ACCEPT},
@@ -13,6 +17,9 @@ use lattice_api::{
 use maud::html;
 use serde::Deserialize;
 use std::str::FromStr;
+
+/// So many hex digits that match nothing else were probably meant as the beginning of one.
+const LIKE_A_DIGEST: usize = 4;
 
 #[derive(Default, Deserialize)]
 pub struct Search {
@@ -74,10 +81,16 @@ fn parse(text: &str) -> Option<Wanted> {
 
 pub async fn page(State(api): State<Api>, search: Result<Query<Search>, ErrorBody>) -> Response {
     let Search { q: text, before } = search.map(|Query(search)| search).unwrap_or_default();
-    if let Some(digits) = digests::parse(&text) {
+    if let Some(digits) = digests::parse(&text, FEWEST_DIGITS) {
         return digests::page(&api, &digits, before);
     }
     match places(&api, &text).as_deref() {
+        Ok([]) if digests::parse(&text, LIKE_A_DIGEST).is_some() => {
+            let why = format!(
+                "To find a block by its digest, give at least its first {FEWEST_DIGITS} digits."
+            );
+            missing(&api, &format!("“{text}” is no shard, validator or verdict. {why}"))
+        }
         Ok([]) => missing(&api, &format!("Nothing matches “{text}”.")),
         Ok([(_, path)]) => Redirect::to(path).into_response(),
         Ok(places) => {

@@ -32,8 +32,9 @@ pub async fn page(
     }
     let content = api.history().and_then(|history| {
         let (detail, clock) = (api.shards().detail(&history, shard)?, Clock::new(&api, &history));
+        let timed = clock.shards(&history).into_iter().find(|entry| entry.shard == shard);
         Ok(Content::live(html! {
-            section #shard { (heading(&detail.entry)) }
+            section #shard { (heading(timed.as_ref().unwrap_or(&detail.entry))) }
             section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, Some(shard), usize::MAX)) }
             section #history { h2 { "Verdicts" } (verdicts(&history, &clock, shard, before)?) }
             section #alarms {
@@ -59,7 +60,7 @@ fn heading(entry: &ShardEntry) -> Markup {
             ("Open blocks", state.open_blocks.to_string()),
         ]))
         p.muted {
-            "Waits are of its last " (LATEST_OF_SHARD) " verdicts, in log time from logging · "
+            "Waits are of its last " (LATEST_OF_SHARD) " verdicts, from logging and with outages · "
             a href={"/v1/shards/" (entry.shard)} { "JSON" }
         }
     }

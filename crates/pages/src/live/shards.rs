@@ -1,49 +1,25 @@
 //! The shards, ranked by wait.
 
-use super::{Clock, Content, frame, search::no_page, shard_path};
+use super::{Clock, Content, frame, shard_path};
 use crate::view::{counted, duration};
-use axum::{extract::State, http::Uri, response::Response};
-use lattice_api::{
-    Api, Query,
-    limits::LATEST_OF_SHARD,
-    wire::{ErrorBody, ShardEntry},
-};
+use axum::{extract::State, response::Response};
+use lattice_api::{Api, limits::LATEST_OF_SHARD, wire::ShardEntry};
 use maud::{Markup, html};
-use serde::Deserialize;
 
-const ROWS: usize = 50;
-
-#[derive(Deserialize)]
-pub struct Paging {
-    /// How many shards rank before this page.
-    #[serde(default)]
-    from: usize,
-}
-
-pub async fn page(
-    State(api): State<Api>,
-    uri: Uri,
-    paging: Result<Query<Paging>, ErrorBody>,
-) -> Response {
-    let Ok(Query(Paging { from })) = paging else { return no_page(&api, &uri) };
+/// All are on one page, since the ranking changes between two requests.
+pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
-        let shards = api.shards().list(&history).shards;
-        let from = from.min(shards.len() - 1);
-        let end = shards.len().min(from + ROWS);
+        let clock = Clock::new(&api, &history);
+        let shards = clock.shards(&history);
         Content::live(html! {
             section #ranking {
                 h2 { (counted(shards.len(), "shard")) ", the longest wait first" }
                 p.muted {
-                    "The figures cover each shard's last " (LATEST_OF_SHARD) " verdicts, in log time from "
-                    "logging. An open block ranks with its wait so far, and idle shards come last."
+                    "The figures cover each shard's last " (LATEST_OF_SHARD) " verdicts, from logging and with "
+                    "outages. An open block ranks with its wait so far, and idle or retired shards come last."
                 }
-                (table(&Clock::new(&api, &history), &shards[from..end]))
-                nav.pager {
-                    @if shards.len() > ROWS { span.muted { (from + 1) " to " (end) } }
-                    @if from > 0 { a #longer href={"?from=" (from.saturating_sub(ROWS))} { "Longer waits" } }
-                    @if end < shards.len() { a #shorter href={"?from=" (end)} { "Shorter waits" } }
-                    a href="/v1/shards" { "JSON" }
-                }
+                (table(&clock, &shards))
+                nav.pager { a href="/v1/shards" { "JSON, in log time" } }
             }
         })
     });

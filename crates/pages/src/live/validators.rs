@@ -54,7 +54,7 @@ pub fn roster(
             entry.vacant,
             !down.contains(&entry.validator),
             entry.slashes == 0,
-            entry.flags().next().is_none(),
+            flags(entry).next().is_none(),
         )
     });
     html! {
@@ -82,11 +82,15 @@ pub fn roster(
     }
 }
 
+pub(super) fn flags(entry: &ValidatorEntry) -> impl Iterator<Item = &'static str> {
+    entry.flags().chain((entry.stake == 0 && !entry.vacant).then_some("no-stake"))
+}
+
 pub(super) fn badges(entry: &ValidatorEntry, down: &BTreeSet<ValidatorId>) -> Markup {
     html! {
         @if down.contains(&entry.validator) { span.badge.bad { "down" } " " }
         @if entry.vacant { span.badge { "vacant" } " " }
-        @for flag in entry.flags() { span.badge.warn { (flag) } " " }
+        @for flag in flags(entry) { span.badge.warn { (flag) } " " }
     }
 }
 

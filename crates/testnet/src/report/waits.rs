@@ -116,7 +116,7 @@ fn fault(records: &Records, event: &Event) -> Bar {
 
 /// The times at which any validator was down that the scenario had not stopped.
 fn outside_faults(records: &Records) -> Bar {
-    let mut silences = records.all_silences();
+    let mut silences = records.unplanned_silences();
     silences.sort_by(|a, b| a.from_s.total_cmp(&b.from_s));
     let mut spans: Vec<Range<f64>> = Vec::new();
     for silence in &silences {
@@ -126,7 +126,7 @@ fn outside_faults(records: &Records) -> Bar {
         }
     }
     let validators: BTreeSet<_> = silences.iter().map(|silence| silence.validator).collect();
-    let text = format!("silent, not by plan: {}", counted(validators.len(), "validator"));
+    let text = format!("silent, not by plan: at least {}", counted(validators.len(), "validator"));
     Bar { class: "outside-fault", text, colour: colour::AMBER, spans }
 }
 

@@ -129,3 +129,13 @@ fn only_those_with_seats_can_make_an_outage() {
     assert_eq!(outages_without([0, 1]), [(0.0, times_s[0])]);
     assert_eq!(outages_without([8, 9]), [(times_s[4], end_s)]);
 }
+
+#[test]
+fn a_newcomer_counts_as_silent_only_once_it_has_its_seat() {
+    let mut records = GROWTH.clone();
+    let (seated_s, _) = GROWTH.reseatings().into_iter().find(|(_, it)| it.0.contains(&9)).unwrap();
+    for (until_s, silent) in [(seated_s + 1.0, 0), (seated_s + 30.0, 1)] {
+        records.measurements.unanswered = vec![Silence { validator: 9, from_s: 0.0, until_s }];
+        assert_eq!(crate::summary::Summary::of(&records).nodes_silent, silent);
+    }
+}
