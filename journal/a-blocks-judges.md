@@ -47,3 +47,8 @@ At first every new operator renewed every window. In fault seed 40100287, two re
 An election that needs several handovers passes through sets of its own. Can some order of steps keep each under a third, if only the first and the last are known to be? I searched all orders, for all 503 elections among 4 to 12 validators that need more than one step. In 387 there is none.
 Six validators with two liars, of whom three are replaced, are the smallest case at one size: the liars may be two leavers and two newcomers, and every way leads through a set in which they can be too many.
 So no rule for the roster can close this. Only one handover for the whole election could, and for that newcomers would have to hold the history before they are seated, which G8 and G11 do not provide for.
+
+## A false alarm
+
+On a starved host the check `growth` accepted three bad blocks. They had been logged among ten validators, got no honest vote in time, and outlived a vacating to seven. The test network had chosen their liars for ten, and a restarted node drew one more from the new order. So 3 or 4 of the 7 had vouched falsely.
+It now chooses no more than the coming set can bear, and none after a change of size.

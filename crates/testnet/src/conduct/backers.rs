@@ -58,6 +58,18 @@ impl Backers {
     }
 }
 
+/// They must stay at most `f` of every set that judges the block. A node that first sees it after a
+/// change of size cannot know whom its first order drew.
+fn room_for_liars(ledger: &Ledger, open: &OpenBlock) -> usize {
+    let rules = ledger.rules_of(open);
+    if rules.validators != ledger.rulebook().at(open.logged_us).validators {
+        return 0;
+    }
+    let asked = ledger.open_motions().flat_map(|open| &open.motion.changes);
+    let staying = ledger.coming_seats().after(asked.filter(|change| change.vacated().is_some()));
+    Backers::most(rules).min(staying.faulty().max(1))
+}
+
 /// Those in the shortest front in which they meet B2 are seated, if possible without counting on
 /// any whose vouch would come late.
 fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) -> Gang {
@@ -72,8 +84,7 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
             && !plan.events_on(id, block).any(silences)
     };
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
-    let most =
-        if plan.finds_backers(block) { Backers::most(ledger.rules_of(open)) } else { usize::MAX };
+    let most = if plan.finds_backers(block) { room_for_liars(ledger, open) } else { usize::MAX };
     let willing = Vec::from_iter(order.validators.iter().copied().filter(is_willing).take(most));
     let hinders = |event: &Event| matches!(event.kind, Kind::Lag { .. } | Kind::Partition { .. });
     let is_prompt = |id| will_vouch(id) && !plan.events_on(id, block).any(hinders);
