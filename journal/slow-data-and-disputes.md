@@ -11,3 +11,5 @@
 **Test.** The last three of `objections.rs` in the ledger's tests, which each failed before its fix.
 
 **Cost.** A dispute that needs a living validator whose data never comes now lasts for its whole window.
+
+At first that hello was due on any heights. `a_lying_leader_beside_long_delays_and_a_bare_quorum` then took 64 s, since a liar that withheld its report said hello too. It is now due only on heights of up to 2 s. On slower ones, a validator that waits for data can still be given up.
