@@ -12,6 +12,7 @@ mod intake;
 mod letter;
 mod locks;
 mod parts;
+mod released;
 mod testimony;
 
 pub use letter::{Sender, Token};
@@ -21,7 +22,7 @@ use crate::{budget::Budget, leavers::Word, peer::Peer};
 use calling::Calls;
 use gossip::Gossip;
 use intake::{Intake, Supplier};
-use lattice_link::Socket;
+use lattice_link::{MESSAGES_VERSION, Socket};
 use lattice_ordering::Ballot;
 use lattice_protocol::{Handover, Seats, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
@@ -121,7 +122,11 @@ impl Courier {
         now: Instant,
         socket: &mut dyn Socket,
     ) -> Option<(Sender, Word)> {
-        let (sender, Letter { from, era, content, .. }) = self.post().open(datagram, source)?;
+        let Some((sender, Letter { from, era, content, .. })) = self.post().open(datagram, source)
+        else {
+            self.answer_released_call((datagram, source), now, socket);
+            return None;
+        };
         match content {
             Content::Call(call) => self.on_call((sender, from), era, call, now, socket),
             Content::Parts { parts, ends_burst } if sender.is_proven && era > self.era() => {
@@ -195,7 +200,7 @@ impl Courier {
     }
 
     fn post(&self) -> Post<'_> {
-        Post { me: self.me, salt: &self.salt, known: self.succession() }
+        Post { version: MESSAGES_VERSION, me: self.me, salt: &self.salt, known: self.succession() }
     }
 
     fn seats(&self) -> &Seats {

@@ -6,7 +6,7 @@
 
 use super::{locks::ShownLock, parts::Part};
 use crate::{leavers::Word, peer::Peer};
-use lattice_link::{MESSAGES_VERSION, Socket};
+use lattice_link::Socket;
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,8 @@ fn short_hash(parts: &[&[u8]]) -> Seal {
 
 /// Writes and opens one node's letters.
 pub struct Post<'a> {
+    /// Of the messages. No letter opens under another.
+    pub version: u16,
     pub me: Option<ValidatorId>,
     /// Secret, and new with each run.
     pub salt: &'a [u8; 32],
@@ -119,7 +121,7 @@ impl Post<'_> {
 
     fn seal(&self, token: &Token, letter: &[u8]) -> Seal {
         let history = self.known.first().history();
-        short_hash(&[&MESSAGES_VERSION.to_be_bytes(), &history.0, token, letter])
+        short_hash(&[&self.version.to_be_bytes(), &history.0, token, letter])
     }
 
     /// Takes any bytes.

@@ -448,3 +448,40 @@ fn the_proof_of_a_later_era_is_passed_on_until_its_handover_comes() {
     talk((&mut second, 0, &mut Machine::seated(0, succession(1, 1))), NONE_LOST, now);
     assert!(!second.courier.knows_of_more(now));
 }
+
+/// As release 0.5.0 seals a letter.
+fn released_seal(token: &[u8], letter: &[u8]) -> Vec<u8> {
+    Digest::of(&[&[0, 4], &COMMITTEE.id().0, token, letter]).0[..8].to_vec()
+}
+
+#[test]
+fn a_witness_shows_a_caller_of_the_last_release_the_newest_certificate_of_its_era() {
+    let (now, own_token) = (Instant::now(), [7; 10]);
+    // From seat 1 in era 0.
+    let call = |token: &[u8]| {
+        let letter = [&[1, 0][..], &[0; 8], &own_token, &token[..2], &[0; 7]].concat();
+        [vec![0xff; 2], released_seal(token, &letter), letter].concat()
+    };
+    for eras in [0, 2] {
+        let (known, own) = (succession(eras, 1), lock(eras * ERA_VIEWS + 5, &VOTES));
+        let due = all(&known).first().map_or(own.clone(), crate::node::finalization_of);
+        let mut witness = Machine::seated(0, known);
+        assert_eq!(witness.answers(&call(&[0; 10]), home(1), now), []);
+        witness.courier.show_lock([&own], 0, Vec::new);
+        let mut answer_to = |call: Vec<u8>| {
+            let [(to, answer)] = &witness.answers(&call, home(1), now)[..] else {
+                panic!("no answer")
+            };
+            assert_eq!(
+                (*to, &answer[2..10]),
+                (home(1), &released_seal(&own_token, &answer[10..])[..])
+            );
+            answer.clone()
+        };
+        let challenge = answer_to(call(&[0; 10]));
+        assert_eq!(challenge.len(), call(&[0; 10]).len());
+        let shown = answer_to(call(&challenge[20..30]));
+        let as_a_lock = postcard::to_stdvec(&(3_u8, due, [0_u8; 2])).unwrap();
+        assert_eq!((&shown[12..20], &shown[32..]), (&[0; 8][..], &as_a_lock[..]));
+    }
+}

@@ -290,3 +290,13 @@ fn a_witness_at_such_an_address_need_be_up_for_only_a_second() {
     let story = story.restart(&[FOURTH], EmptyFolder, 15).go_back().pass(16);
     story.restart(&[FOURTH], Reset, 0).assert_they_wait(0);
 }
+
+/// Nothing is left that is signed under keys which the three know.
+#[test]
+#[should_panic(expected = "fork")]
+fn known_issue_a_witness_without_handovers_or_record_is_heeded_two_eras_ahead() {
+    let story =
+        Story::new().pass(10).back_up(&THREE).change(&[Rotate(1, 0)]).change(&[Rotate(0, 0)]);
+    let story = story.stop(&ALL).pass(1).lose_handovers().restart(&[FOURTH], LostRecord, 0);
+    story.go_back().assert_they_wait(2);
+}
