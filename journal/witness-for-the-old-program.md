@@ -11,7 +11,8 @@ answers such a call under the old seal, with the newest certificate of the calle
 nodes then meet their forgotten votes, and stop. Neither run replaces the verdict now. A reviewer had proposed to rotate
 keys at each switch, which would rest on every operator keeping them off the snapshot.
 
-**Test.** `a_witness_shows_a_caller_of_the_last_release_the_newest_certificate_of_its_era`, on the old release's bytes.
+**Test.** `a_witness_shows_a_caller_of_the_last_release_the_newest_certificate_of_its_era`, on the old release's bytes,
+and `python -m lab.switching.relapse`, on the real 0.5.0.
 
 **What stays.** Those nodes run the old hold, with its forks (`drafts.md`). The witness must be at an address that they
 know. Releases before 0.5.0 have no hold at all.

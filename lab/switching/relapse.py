@@ -2,19 +2,21 @@
 
     python -m lab.switching.relapse OLD NEW FOLDER
 
-The fourth validator stays up, so no verdict should be replaced. That one is replaced is a known
-issue: this exits with 0 only if it sees that very failure.
+The fourth validator stays up, on the new release, and must stop them.
 """
 
 import argparse
 import shutil
 import sys
+import time
 from pathlib import Path
 
 from lab.nodes import BrokenError, eventually
 from lab.switching.network import Network
 
 QUORUM, WITNESS = range(3), 3
+# Longer than a hold.
+WATCHED_SECONDS = 40
 
 
 def evidence(folder: Path, validator: int) -> list[Path]:
@@ -37,13 +39,7 @@ def restore(live: Path, snapshot: Path, validator: int) -> None:
     take_snapshot(snapshot, live, validator)
 
 
-def is_a_verdict_replaced(nodes: Network, snapshot: Path) -> bool:
-    def decide(via: int, units: int) -> str:
-        nodes.get(via, "/health")
-        block = f"--key shard0.key --slot 1 --units {units}"
-        nodes.run(f"submit {block} --no-wait --node {nodes.address(via)}")
-        return str(nodes.get(via, "/v1/verdicts/0/1")["digest"])
-
+def check_relapse(nodes: Network, snapshot: Path) -> None:
     for validator in range(nodes.count):
         nodes.start(validator)
     nodes.decide(0)
@@ -55,7 +51,10 @@ def is_a_verdict_replaced(nodes: Network, snapshot: Path) -> bool:
         nodes.reinstall(validator)
     eventually("the switch", lambda: nodes.get(WITNESS, "/v1/status")["era"] or None)
     old, nodes.lattice = nodes.lattice, nodes.new
-    served = decide(WITNESS, units=1)
+    nodes.get(WITNESS, "/health")
+    block = "--key shard0.key --slot 1 --units 1"
+    nodes.run(f"submit {block} --no-wait --node {nodes.address(WITNESS)}")
+    nodes.get(WITNESS, "/v1/verdicts/0/1")
 
     nodes.lattice = old
     for validator in QUORUM:
@@ -63,7 +62,17 @@ def is_a_verdict_replaced(nodes: Network, snapshot: Path) -> bool:
     for validator in QUORUM:
         restore(nodes.folder, snapshot, validator)
         nodes.reinstall(validator, is_new=False)
-    return decide(0, units=2) != served
+
+    def strays() -> int:
+        statuses = [nodes.get(validator, "/v1/status") for validator in QUORUM]
+        if any(status["ready"] for status in statuses):
+            raise BrokenError("the restored nodes have gone on without a served verdict")
+        return sum(status["wait"] == {"for": "strayed"} for status in statuses)
+
+    eventually("over a third to stop", lambda: strays() > 1 or None)
+    time.sleep(WATCHED_SECONDS)
+    if strays() < 2:
+        raise BrokenError("the restored nodes no longer wait")
 
 
 def main() -> int:
@@ -80,15 +89,15 @@ def main() -> int:
     live.mkdir(parents=True)
     nodes = Network(str(arguments.old.resolve()), str(arguments.new.resolve()), live, WITNESS + 1)
     try:
-        is_replaced = is_a_verdict_replaced(nodes, arguments.folder / "snapshot")
+        check_relapse(nodes, arguments.folder / "snapshot")
     except BrokenError as broken:
-        print(f"the known issue did not show: {broken}")
+        print(broken)
         return 1
     finally:
         for validator in list(nodes.processes):
             nodes.kill(validator)
-    print("as expected, a verdict was replaced" if is_replaced else "the known issue did not show")
-    return int(not is_replaced)
+    print("the witness stopped them")
+    return 0
 
 
 if __name__ == "__main__":
