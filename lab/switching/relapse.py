@@ -17,6 +17,8 @@ from lab.switching.network import Network
 QUORUM, WITNESS = range(3), 3
 # Longer than a hold.
 WATCHED_SECONDS = 40
+# Which it is depends on whether the witness is heard before the hold or in it.
+IN_DOUBT = ("intact", "strayed")
 
 
 def evidence(folder: Path, validator: int) -> list[Path]:
@@ -63,15 +65,15 @@ def check_relapse(nodes: Network, snapshot: Path) -> None:
         restore(nodes.folder, snapshot, validator)
         nodes.reinstall(validator, is_new=False)
 
-    def strays() -> int:
+    def stopped() -> int:
         statuses = [nodes.get(validator, "/v1/status") for validator in QUORUM]
         if any(status["ready"] for status in statuses):
             raise BrokenError("the restored nodes have gone on without a served verdict")
-        return sum(status["wait"] == {"for": "strayed"} for status in statuses)
+        return sum((status["wait"] or {}).get("for") in IN_DOUBT for status in statuses)
 
-    eventually("over a third to stop", lambda: strays() > 1 or None)
+    eventually("over a third to stop", lambda: stopped() > 1 or None)
     time.sleep(WATCHED_SECONDS)
-    if strays() < 2:
+    if stopped() < 2:
         raise BrokenError("the restored nodes no longer wait")
 
 
