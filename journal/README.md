@@ -20,6 +20,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Whoever opens a dispute that others do not bear out goes to the bench | [openers](openers.md) |
 | Voters ask the missing before a block is rejected, so censors cannot cause that | [canvass](canvass.md), [sampled-canvass](sampled-canvass.md) |
 | A probe steadies each machine's ratio, and the genesis pins the reference machine | [calibration](calibration.md), [reference-cartel](reference-cartel.md) |
+| An open block goes to the new set at each handover | [a-blocks-judges](a-blocks-judges.md) |
 | Rules under which a promise cannot hold are refused | [safe-rules](safe-rules.md) |
 
 ### Running blocks
@@ -30,7 +31,8 @@ This index lists the decisions that still stand, and then those that were replac
 | Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md) |
 | A validator can have several lanes, each with the chain's executor in a worker process | [lanes](lanes.md), [worker](worker.md), [sleeping-executors](sleeping-executors.md) |
 | A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [check-executor](check-executor.md) |
-| Runs are timed on the CPU clock, in slices that filter out noise | [timing-noise](timing-noise.md) |
+| Runs are timed on the CPU clock, in slices that filter out noise | [timing-noise](timing-noise.md), [speed-changes-in-mid-block](speed-changes-in-mid-block.md) |
+| A data source has a process of its own, and a shard pays for all the lane time that it wastes | [source-that-ended-its-node](source-that-ended-its-node.md), [charging-for-wasted-lane-time](charging-for-wasted-lane-time.md) |
 
 ### The log and the network
 
@@ -43,6 +45,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Long proposals travel in coded pieces | [coded-proposals](coded-proposals.md) |
 | The link is the project's own, on UDP, with detours around cuts | [detours](detours.md), [link-repair](link-repair.md) |
 | A node finds its uplink's rate, and history takes the room that is left | [pacing](pacing.md), [room-for-history](room-for-history.md) |
+| The link holds back while all its echoes are late | [one-queue-for-all-lines](one-queue-for-all-lines.md), [holding-back-in-a-crowd](holding-back-in-a-crowd.md) |
 
 ### Storage and recovery
 
@@ -51,7 +54,9 @@ This index lists the decisions that still stand, and then those that were replac
 | The journal and the verdicts are plain files, the database is behind checksums, and damage is repaired from peers | [storage](storage.md), [damage](damage.md), [redb-contract](redb-contract.md) |
 | An empty node votes before it has fetched old verdicts | [age](age.md) |
 | A history begins with `lattice init`, and nothing is guessed from files | [explicit-first-start](explicit-first-start.md), [no-forensics](no-forensics.md), [folder-labels](folder-labels.md) |
-| After a cold start, nodes work at once and hold back finality for 30 s | [the-hold](the-hold.md), [verdicts-of-a-hold](verdicts-of-a-hold.md), [exactly-a-third-strayed](exactly-a-third-strayed.md) |
+| After a cold start, nodes work at once and hold back finality for 30 s | [the-hold](the-hold.md), [hold-at-a-first-start](hold-at-a-first-start.md) |
+| A holder casts only drafts, so any witness outranks the held line | [drafts](drafts.md), [witnesses-of-drafts](witnesses-of-drafts.md), [sweeps-of-the-drafts](sweeps-of-the-drafts.md) |
+| No command deletes history | [reset-of-another-seats-folder](reset-of-another-seats-folder.md), [leaving-a-history](leaving-a-history.md) |
 | A witness of lost history is heard from any address, with or without its folder | [calls-at-the-source](calls-at-the-source.md), [handovers-beside-the-record](handovers-beside-the-record.md) |
 | Giving up history makes a new id | [anchors](anchors.md), [anchors-after-a-fork](anchors-after-a-fork.md) |
 
@@ -62,7 +67,7 @@ This index lists the decisions that still stand, and then those that were replac
 | A quorum's motion takes effect at a handover, and says what it takes for granted | [seats](seats.md), [premises-of-motions](premises-of-motions.md) |
 | Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md), [sets-between-two-sets](sets-between-two-sets.md) |
 | Seats change hands no faster than the history does | [pace-of-seats](pace-of-seats.md), [leavers](leavers.md) |
-| Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md) |
+| Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md) |
 | Each operator's work is counted under the proof | [provable-work](provable-work.md) |
 | A shard's figures are computed when they are asked for | [shard-pages](shard-pages.md) |
 | Followers serve the public, and event ids mean the same on every node | [followers](followers.md), [event-ids](event-ids.md), [http-limits](http-limits.md) |
@@ -82,5 +87,6 @@ This index lists the decisions that still stand, and then those that were replac
 | Lanes protected themselves with second runs, hints and company: [checking-before-signing](checking-before-signing.md), [lane-company](lane-company.md), [hints](hints.md), and the entries on camps and leaning | [one-band](one-band.md) |
 | The ledger drew crews and kept forecasts: [draw-sizes](draw-sizes.md), [seat-forecasts](seat-forecasts.md), [two-walks](two-walks.md) | [evidence-ledger](evidence-ledger.md), [one-order](one-order.md) |
 | A planner of twelve cases: [planning-by-forecast](planning-by-forecast.md), [planning-for-classes](planning-for-classes.md) | [one-question](one-question.md) |
+| Holders notarized, and those who had strayed were counted: [verdicts-of-a-hold](verdicts-of-a-hold.md), [exactly-a-third-strayed](exactly-a-third-strayed.md) | [drafts](drafts.md) |
 | The first consensus engine: [ordering-engine](ordering-engine.md) | [locks](locks.md), [leaders](leaders.md) |
 | Restores were inferred from files, and `trust` could give up history: [lost-records](lost-records.md), [rejoining](rejoining.md), [stopped-quorums](stopped-quorums.md) | [the-hold](the-hold.md), [anchors](anchors.md) |

@@ -29,7 +29,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 22 | A node on an old release or genesis answers 404 | Mended | `denials-by-laggards.md` |
 | 23 | An executor hides time by spinning | Not tried |  |
 | 24 | `explain` misstates benchings across an upgrade | Not tried |  |
-| 25 | `pending --wait` misses an earlier drop | Not tried |  |
+| 25 | `pending --wait` misses an earlier drop | Mended | For `pending ID --wait`: `change-commands-that-can-be-repeated.md` |
 | 26 | Going back after a switch has passed halts the log | Mended | `a-failed-switch.md` |
 | 27 | A handovers' index is logged as damaged after a kill | Not tried |  |
 | 28 | A node in congestion advises that history may be lost | Not tried |  |
@@ -42,7 +42,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 35 | The margin at a switch's lapse rests on timing | Partly mended | Argued, and not run: `a-failed-switch.md` |
 | 36 | Some rules keep 0.4.0 from signalling a switch | Not tried |  |
 | 37 | `reset` after `init` on a rival's folder leaves the network waiting | Not tried |  |
-| 38 | One operator's bad keys stop an election | Not tried |  |
+| 38 | One operator's bad keys stop an election | Mended | `rosters-that-stalled.md` |
 | 39 | A flood puts off a vacating | Partly tried | In the simulation the seats go, but blocks wait 139 s: `checks-loosened-in-0.5.0.md` |
 | 40 | A data source ends its node | Mended | `source-that-ended-its-node.md` |
 | 41 | A full output pipe hangs an executor | Mended | `children-that-outlived-their-node.md` |

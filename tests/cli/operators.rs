@@ -110,3 +110,24 @@ async fn known_issue_a_founder_who_returns_waits_for_peers_however_long_they_are
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "it takes its successor's address")]
+async fn known_issue_a_leaver_keeps_its_own_port() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let (new, node) = (homes.address(4).to_string(), format!("--node {}", homes.address(0)));
+    homes.folder.run(&format!("keygen erin --address {new}"), 0);
+    let mut erin = Command::new(LATTICE);
+    erin.args(["node", "--key", "erin.key", "--join", "--listen", &new, "--api", &new]);
+    erin.current_dir(&homes.folder.0).stderr(std::process::Stdio::null());
+    let _erin = Running(erin.spawn().unwrap());
+    let proposed = homes.folder.run(&format!("propose --seat 3=erin.pub --key 0/v.key {node}"), 0);
+    for key in [1, 2] {
+        homes.folder.run(&format!("approve {} --key {key}/v.key {node}", &proposed[7..][..64]), 0);
+    }
+    homes.until(3, async |api| Some(api.status().await.ok()?.era == 1)).await;
+    homes.kill(3);
+    let config = homes.folder.run(&format!("node --print-config {}", homes.flags(3)), 0);
+    assert!(!config.contains(&new), "it takes its successor's address");
+}

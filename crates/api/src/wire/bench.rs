@@ -54,3 +54,20 @@ pub fn bench_cause(rules: &Rules, verdict: &Verdict, validator: ValidatorId) -> 
     let all = benchings(rules, verdict);
     all.iter().find(|sanction| sanction.validator == validator).map(|sanction| sanction.cause)
 }
+
+/// The ledger benches them if over a third voted against the block, but a verdict keeps no votes.
+#[test]
+#[should_panic(expected = "the benching is not retold")]
+fn known_issue_backers_are_shown_as_benched_though_a_third_lacked_the_data() {
+    use crate::fixtures::{valid, verdict};
+    let objection = Evidence {
+        finding: Finding::Invalid,
+        probe_ns: 1 | 1 << 31,
+        ..valid(1, Role::Checker, 300_000)
+    };
+    assert!(objection.reading().is_guarded());
+    let reports = vec![valid(0, Role::Backer, 300_000), objection];
+    let verdict = Verdict { reason: Some(Reason::Unavailable), reports, ..verdict(0, 2) };
+    let cause = bench_cause(&Rules::default(), &verdict, 0);
+    assert_eq!(cause, Some(BenchCause::Backer), "the benching is not retold");
+}
