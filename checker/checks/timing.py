@@ -58,18 +58,20 @@ def _submissions(history: History) -> dict[Place, float]:
     """When the scenario's blocks were due, and when we first sent one of ours.
 
     Ours are sent again until they are in the log, so a wait at the door counts. None is owed a
-    verdict if it was refused, and a handover shows that its shard was retired.
+    verdict if it was refused, and a handover retired its shard, unless it had waited out its
+    minute by then.
     """
-    times_us = [handover["header"]["time_us"] + 1 for handover in history.eras.handovers]
-    refused = {formats.place(post.body["message"]) for post in history.blocks if post.status == 422}
-    taken = {formats.place(post.body["message"]) for post in history.blocks if is_in(post)}
-    retired = {
+    changes = (change for handover in history.eras.handovers for change in handover["changes"])
+    shards = {change["retire-shard"]["shard"] for change in changes if "retire-shard" in change}
+    posts = [(formats.place(post.body["message"]), post) for post in history.blocks]
+    sent = {place: block["submitted_s"] for place, block in history.known_blocks().items()}
+    refused = {
         place
-        for place in refused - taken
-        if not all(history.eras.was_open(place[0], time_us) for time_us in times_us)
+        for place, post in posts
+        if post.status == 422 and place[0] in shards and post.sent - sent[place] <= DEADLINE_S
     }
-    blocks = history.known_blocks().items()
-    return {place: block["submitted_s"] for place, block in blocks if place not in retired}
+    excused = refused - {place for place, post in posts if is_in(post)}
+    return {place: start for place, start in sent.items() if place not in excused}
 
 
 def _seated_throughout(seatings: Seatings, start: float) -> frozenset[int]:

@@ -92,15 +92,18 @@ test("a restarted node shows what another does, and the pages, the API and the m
   await page.reload();
   await assertFitsAPhone(page);
   const rows = page.locator("#ranking tbody tr");
-  const cells = await rows.evaluateAll((all) => all.map((row) => [row.dataset.key, row.children[1]?.textContent]));
+  const cells = await rows.evaluateAll((all) => all.map((row) => [row.dataset.key, row.children[1]?.textContent, row.children[3]?.textContent]));
   const listed = new Map(cells.map(([key, wait]) => [Number(key), microseconds(wait ?? "")]));
   assert.deepEqual([cells.length, listed.size], [shards.length, shards.length]);
+  const shownInUse = cells.filter(([key]) => inUse.some((it) => it.shard === Number(key)));
+  const shown = shownInUse.map(([, ...both]) => Math.max(...both.map((it) => microseconds(it ?? "") || 0)));
+  assert.deepEqual(shown, [...shown].sort((a, b) => b - a));
   const metrics = await (await fetch(`${node}/metrics`)).text();
   for (const { shard, longest_wait_us, state } of shards) {
     if (longest_wait_us === null) continue;
     // The page adds the outages that its node saw, and none counts under 2 s.
     const added = (listed.get(shard) ?? NaN) - longest_wait_us;
-    assert.ok(Math.abs(added / longest_wait_us) < 0.01 || added > 1.9e6, `shard ${shard}`);
+    assert.ok(Math.abs(added / longest_wait_us) < 0.01 || (added > 1.9e6 && added < performance.now() * 1e3), `shard ${shard}`);
     const series = `lattice_shard_longest_wait_seconds{shard="${shard}"} ${longest_wait_us / 1e6}\n`;
     assert.equal(metrics.includes(series), !state.retired, series);
   }

@@ -120,6 +120,17 @@ fn a_burst_on_a_slow_store_is_fetched_whole_and_in_time() {
     }
 }
 
+#[test]
+#[should_panic(expected = "leaves the log no time")]
+fn known_issue_every_burst_on_any_store_leaves_five_seconds_for_the_log() {
+    for store in (1..=29).map(Store::Distant).chain([Store::Hanging]) {
+        for count in [5, 12, 24] {
+            let wait_s = after_a_burst_s(store, count);
+            assert!(wait_s < 55, "{count} blocks on {store:?}: {wait_s} s leaves the log no time");
+        }
+    }
+}
+
 /// The door lets them in a few at a time, and they then wait for places.
 #[test]
 #[should_panic(expected = "a block is late")]

@@ -111,6 +111,12 @@ impl Eras {
         let mut plain = verdict.reports.iter().filter(|report| !report.reading().is_guarded());
         let stray = plain.find(|report| !judges.contains(&report.validator));
         ensure!(stray.is_none(), "era: {stray:?} is not of the set that judged {verdict:?}");
+        let handovers = self.succession.handovers();
+        let era_at = |time_us| handovers.partition_point(|it| it.header.time_us < time_us) as u64;
+        let eras = era_at(verdict.logged_us)..=era_at(verdict.closed_us);
+        let seated = Set::from_iter(eras.flat_map(|era| self.set_in(era)));
+        let stray = verdict.reports.iter().find(|report| !seated.contains(&report.validator));
+        ensure!(stray.is_none(), "era: {stray:?} had no seat in the life of {verdict:?}");
         Ok(())
     }
 

@@ -6,11 +6,8 @@ use lattice_protocol::{ERA_VIEWS, Secret};
 #[test]
 fn seeds_with_reforms_keep_every_promise() {
     for seed in [64, 70, 76] {
-        let handovers =
-            |plan: &Plan| run(plan).unwrap_or_else(|e| panic!("seed {seed} {e:#}")).handovers;
-        // A lying leaver's report puts a handover off by 64 heights, which can be past the run's end.
-        let longer = Plan { heal_at: Plan::new(seed).heal_at + 30_000, ..Plan::new(seed) };
-        assert!(handovers(&Plan::new(seed)) > 0 || handovers(&longer) > 0, "seed {seed}");
+        let summary = run(&Plan::new(seed)).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert!(summary.handovers > 0, "seed {seed}: {summary:?}");
     }
 }
 

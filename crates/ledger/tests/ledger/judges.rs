@@ -189,3 +189,19 @@ fn a_dispute_gets_a_new_window_only_for_a_newcomer_that_can_still_report() {
         assert_eq!(net.wait(34).verdicts.len(), usize::from(has_reported));
     }
 }
+
+/// So a thief's votes add to those of liars who come at the same handover, and the two can accept a
+/// bad block though each era has at most `f` faulty.
+#[test]
+#[should_panic(expected = "the stolen key's vote stands")]
+fn known_issue_a_replaced_key_loses_its_votes() {
+    let mut net = Net::new(6, 1, 1);
+    crate::changes::pass_motion(&mut net, &[crate::changes::keys(5, 0)]);
+    let block = net.submit();
+    net.report_all(&[5], block, valid(400));
+    let due = net.ledger.scheduled()[0].height;
+    net.ledger.govern(due, &[]);
+    assert!(net.ledger.handover().is_some());
+    let open = net.ledger.open_block(block.shard, block.slot).unwrap();
+    assert!(!open.vote(5).is_cast(), "the stolen key's vote stands");
+}

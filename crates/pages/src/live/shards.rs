@@ -1,13 +1,16 @@
 //! The shards, ranked by wait.
 
-use super::{Clock, Content, frame, shard_path};
+use super::{Clock, Content, frame, search::no_page, shard_path};
 use crate::view::{counted, duration};
-use axum::{extract::State, response::Response};
+use axum::{extract::State, http::Uri, response::Response};
 use lattice_api::{Api, limits::LATEST_OF_SHARD, wire::ShardEntry};
 use maud::{Markup, html};
 
 /// All are on one page, since the ranking changes between two requests.
-pub async fn page(State(api): State<Api>) -> Response {
+pub async fn page(State(api): State<Api>, uri: Uri) -> Response {
+    if uri.query().is_some() {
+        return no_page(&api, &uri);
+    }
     let content = api.history().map(|history| {
         let clock = Clock::new(&api, &history);
         let shards = clock.shards(&history);

@@ -83,7 +83,8 @@ pub fn roster(
 }
 
 pub(super) fn flags(entry: &ValidatorEntry) -> impl Iterator<Item = &'static str> {
-    entry.flags().chain((entry.stake == 0 && !entry.vacant).then_some("no-stake"))
+    let is_unexplained = entry.stake == 0 && !entry.vacant && entry.slashes == 0;
+    entry.flags().chain(is_unexplained.then_some("no-stake"))
 }
 
 pub(super) fn badges(entry: &ValidatorEntry, down: &BTreeSet<ValidatorId>) -> Markup {

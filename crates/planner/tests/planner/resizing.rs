@@ -37,7 +37,7 @@ fn others_stand_in_at_once_for_a_seat_that_is_vacated_under_an_open_block() {
     assert_eq!(net.planner.agenda(&net.net.ledger, leavers[0]), Agenda::default());
 
     let seated = net.called(block, Seated);
-    assert!(seated.starts_with(&net.net.order(block)[..3]) && seated.len() < 40, "{seated:?}");
+    assert_eq!(seated, net.net.order(block)[..35]);
     net.read(&seated, block, valid(400));
     assert_eq!(net.net.ledger.verdict_count(), 1);
 }

@@ -60,14 +60,20 @@ impl Backers {
 
 /// They must stay at most `f` of every set that judges the block. A node that first sees it after a
 /// change of size cannot know whom its first order drew.
-fn room_for_liars(ledger: &Ledger, open: &OpenBlock) -> usize {
+fn within_budget(
+    willing: impl Iterator<Item = ValidatorId>,
+    ledger: &Ledger,
+    open: &OpenBlock,
+) -> Vec<ValidatorId> {
     let rules = ledger.rules_of(open);
     if rules.validators != ledger.rulebook().at(open.logged_us).validators {
-        return 0;
+        return Vec::new();
     }
     let asked = ledger.open_motions().flat_map(|open| &open.motion.changes);
     let staying = ledger.coming_seats().after(asked.filter(|change| change.vacated().is_some()));
-    Backers::most(rules).min(staying.faulty().max(1))
+    let mut places = 0..staying.faulty().max(1);
+    let fits = |&id: &ValidatorId| !staying.contains(id) || places.next().is_some();
+    willing.filter(fits).take(Backers::most(rules)).collect()
 }
 
 /// Those in the shortest front in which they meet B2 are seated, if possible without counting on
@@ -84,12 +90,15 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
             && !plan.events_on(id, block).any(silences)
     };
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
-    let most = if plan.finds_backers(block) { room_for_liars(ledger, open) } else { usize::MAX };
-    let willing = Vec::from_iter(order.validators.iter().copied().filter(is_willing).take(most));
+    let willing = order.validators.iter().copied().filter(is_willing);
+    let willing = match plan.finds_backers(block) {
+        true => within_budget(willing, ledger, open),
+        false => willing.collect(),
+    };
     let hinders = |event: &Event| matches!(event.kind, Kind::Lag { .. } | Kind::Partition { .. });
     let is_prompt = |id| will_vouch(id) && !plan.events_on(id, block).any(hinders);
     let front = (order.with_margin(open.backing_margin, is_prompt))
         .or_else(|| order.with_margin(open.backing_margin, will_vouch))
         .unwrap_or_default();
-    Gang { seated: front.iter().copied().filter(is_willing).take(most).count(), willing }
+    Gang { seated: front.iter().filter(|id| willing.contains(id)).count(), willing }
 }
