@@ -13,7 +13,8 @@ use lattice_api::{
     wire::{ErrorCode, ProvedVerdict, Step},
 };
 use lattice_protocol::{
-    Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict, WorkProof,
+    Finality, Handover, Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict,
+    WorkProof, era_of,
 };
 use lattice_rules::Claim;
 use serde::{Serialize, de::DeserializeOwned};
@@ -72,10 +73,47 @@ impl Source {
         })
     }
 
-    /// At least one.
-    pub fn verdicts(&self, named: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
+    /// A proof carries no handovers once they are too many. Those that these lack come from the node.
+    pub fn complete<'a>(
+        &self,
+        succession: &mut Succession,
+        proofs: impl IntoIterator<Item = (&'a Finality, &'a Vec<Handover>)>,
+    ) -> anyhow::Result<()> {
+        let first_era = |(finality, handovers): (&Finality, &'a Vec<Handover>)| {
+            (handovers.first().map_or(era_of(finality.header.view), Handover::era), handovers)
+        };
+        let mut lines = Vec::from_iter(proofs.into_iter().map(first_era));
+        lines.sort_by_key(|(needed, _)| *needed);
+        for (needed, handovers) in lines {
+            let lacking = succession.handovers().len()..needed as usize;
+            if !lacking.is_empty() {
+                let fetched = self.remote.ask(async |client| {
+                    let earlier = client.handovers_of(lacking).await?;
+                    Ok(succession.extend(&earlier).map_err(ClientError::Handover)?)
+                });
+                fetched.context("a proof lacks handovers, so it takes a --node that has them")?;
+            }
+            // A wrong one fails again with its own proof.
+            if succession.extend(handovers).is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// At least one. `succession` gains the handovers that a file's proofs lack.
+    pub fn verdicts(
+        &self,
+        succession: &mut Succession,
+        named: &str,
+    ) -> anyhow::Result<Vec<ProvedVerdict>> {
         let Some((shard, slot)) = shard_and_slot(named) else {
-            return file::verdicts(Path::new(named));
+            let all = file::verdicts(Path::new(named))?;
+            self.complete(
+                succession,
+                all.iter().map(|it| (&it.proof.finality, &it.proof.handovers)),
+            )?;
+            return Ok(all);
         };
         self.remote.ask(async |client| {
             let proved = fetch(client, shard, slot).await?;

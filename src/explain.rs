@@ -84,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let validator: ValidatorId =
         subject.parse().with_context(|| format!("{subject:?} is not a validator's number"))?;
     let mut succession = args.source.genesis()?;
-    let verdicts = args.source.verdicts(named)?;
+    let verdicts = args.source.verdicts(&mut succession, named)?;
     let mut checked = Checked::all(&mut succession, &verdicts);
     checked.retain(|checked| !checked.valid);
     if !checked.is_empty() {

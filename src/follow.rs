@@ -2,9 +2,10 @@ use crate::{
     config::DEFAULT_API,
     exit::{UNAVAILABLE, Unavailable},
     genesis,
-    remote::parse_url,
+    remote::NodeUrl,
 };
 use anyhow::ensure;
+use lattice_api::client::without_login;
 use lattice_process::{Level, LogFormat, Process};
 use lattice_protocol::Committee;
 use lattice_store::{FolderDisk, FolderView, NO_SEAT, Owner, label_folder};
@@ -24,7 +25,7 @@ Exits 0 after SIGTERM or SIGINT, 2 if the genesis or a setting is wrong, and 3 i
 socket or data folder, or fails later. It ignores SIGHUP.")]
 pub struct Args {
     /// The HTTP address of a validator or another follower. Give several, of different operators
-    #[arg(long = "upstream", value_name = "URL", required = true, num_args = 1.., value_parser = parse_url)]
+    #[arg(long = "upstream", value_name = "URL", required = true, num_args = 1.., value_parser = NodeUrl)]
     upstreams: Vec<Url>,
     /// The network's genesis file
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
@@ -54,9 +55,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         upstreams.len() <= MOST_UPSTREAMS,
         "a follower takes at most {MOST_UPSTREAMS} upstreams"
     );
-    for (index, url) in upstreams.iter().enumerate() {
+    let places = Vec::from_iter(upstreams.iter().map(|url| without_login(url)));
+    for (index, url) in places.iter().enumerate() {
         // It would count as two that agree.
-        ensure!(!upstreams[..index].contains(url), "the upstream {url} is given twice");
+        ensure!(!places[..index].contains(url), "the upstream {url} is given twice");
     }
     let genesis = Arc::new(genesis::load(&args.genesis)?);
     lattice_process::init_logs(args.log_format, args.log_level);

@@ -2,11 +2,13 @@
 
 use crate::exit::Unavailable;
 use anyhow::ensure;
+use clap::{Arg, Command, builder::TypedValueParser};
 pub use lattice_api::client::once_sure;
-use lattice_api::client::{Client, ClientError, RETRY_GAP};
+use lattice_api::client::{Client, ClientError, RETRY_GAP, without_login};
 use lattice_protocol::{Committee, Succession};
 use std::{
     cell::Cell,
+    ffi::OsStr,
     time::{Duration, Instant},
 };
 use tokio::time::{timeout, timeout_at};
@@ -21,15 +23,38 @@ const CAUSE_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Remote {
     /// The node's HTTP address
     #[arg(long, value_name = "URL", default_value = crate::config::DEFAULT_API)]
-    #[arg(env = "LATTICE_NODE", value_parser = parse_url)]
+    #[arg(env = "LATTICE_NODE", hide_env_values = true, value_parser = NodeUrl)]
     node: Url,
 }
 
-pub fn parse_url(text: &str) -> anyhow::Result<Url> {
+fn parse_url(text: &str) -> anyhow::Result<Url> {
     let scheme = if text.contains("://") { "" } else { "http://" };
     let url = Url::parse(&format!("{scheme}{text}"))?;
     ensure!(url.scheme() == "http", "a node speaks plain http");
+    ensure!(
+        url.query().is_none() && url.fragment().is_none() && !url.path().contains('@'),
+        "it can have no query, and a password's /, ? and # must be written as %2F, %3F and %23"
+    );
     Ok(url)
+}
+
+/// Parses an address, without the password in clap's quotation of a bad value.
+#[derive(Clone)]
+pub struct NodeUrl;
+
+impl TypedValueParser for NodeUrl {
+    type Value = Url;
+
+    fn parse_ref(
+        &self,
+        command: &Command,
+        arg: Option<&Arg>,
+        value: &OsStr,
+    ) -> Result<Url, clap::Error> {
+        let text = value.to_string_lossy().into_owned();
+        let shown = without_login(&text);
+        (move |_: &str| parse_url(&text)).parse_ref(command, arg, shown.as_ref())
+    }
 }
 
 /// Repeats a request until it gives something, or fails in a way that `is_passing` does not cover.
@@ -123,7 +148,10 @@ impl Remote {
     ) -> anyhow::Result<T> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = Client::new(self.node.as_str());
-        runtime.block_on(request(&client)).map_err(|error| {
+        let outcome = runtime.block_on(request(&client));
+        // Dropping it would wait for a look-up of the node's name, which can hang.
+        runtime.shutdown_background();
+        outcome.map_err(|error| {
             let url = client.url().to_owned();
             match error.downcast_ref().is_some_and(ClientError::is_node_failure) {
                 true => error.context(Unavailable(url)),

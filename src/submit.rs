@@ -89,6 +89,15 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
                 Err(error) => match error.downcast_ref().and_then(ClientError::code) {
                     Some(ErrorCode::BadSignature) => refusal = Some(error),
                     Some(ErrorCode::SlotTaken) if !is_held => {}
+                    // The shard may have been retired, and the key given another.
+                    Some(ErrorCode::Refused) if args.shard.is_none() => {
+                        args.learn_changes(&mut succession, NOT_READY, |_| false)?;
+                        if is_held
+                            && args.held_shard(&succession, &secret).is_none_or(|it| it == shard)
+                        {
+                            return Err(error);
+                        }
+                    }
                     _ => return Err(error),
                 },
                 outcome => return outcome,

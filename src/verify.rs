@@ -18,7 +18,8 @@ Examples:
   lattice verify --work                      The same for every operator's work and flags
 
 The first genesis file is enough, whatever has changed since. Exits 0 if everything is proved, and
-1 if something is not. A file that holds anything but proofs and what they cover is bad input.")]
+1 if something is not. A file that holds anything but proofs and what they cover is bad input.
+Handovers that a file's proofs lack are fetched from the node. If that fails, it exits 3.")]
 pub struct Args {
     #[arg(help = evidence::VERDICTS_HELP, required_unless_present_any = ["stakes", "work"])]
     verdict: Option<String>,
@@ -119,16 +120,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Some(verdicts) = &args.verdict else {
         let checked = match (args.work, args.stakes.flatten()) {
             (Some(file), _) => {
-                CheckedSnapshot::work(&mut succession, args.source.work(file.as_deref())?)
+                let proof = args.source.work(file.as_deref())?;
+                args.source.complete(&mut succession, [(&proof.finality, &proof.handovers)])?;
+                CheckedSnapshot::work(&mut succession, proof)
             }
             (None, file) => {
-                CheckedSnapshot::stakes(&mut succession, args.source.stakes(file.as_deref())?)
+                let proof = args.source.stakes(file.as_deref())?;
+                args.source.complete(&mut succession, [(&proof.finality, &proof.handovers)])?;
+                CheckedSnapshot::stakes(&mut succession, proof)
             }
         };
         args.output.print(&checked)?;
         return Ok(exit::answer(checked.valid));
     };
-    let all = Checked::all(&mut succession, &args.source.verdicts(verdicts)?);
+    let verdicts = args.source.verdicts(&mut succession, verdicts)?;
+    let all = Checked::all(&mut succession, &verdicts);
     all.iter().try_for_each(|checked| args.output.print(checked))?;
     Ok(exit::answer(all.iter().all(|checked| checked.valid)))
 }

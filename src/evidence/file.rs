@@ -9,7 +9,7 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 use serde_json::{Map, Value, json};
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 pub fn one_proof<T: DeserializeOwned + Serialize>(path: &Path, what: &str) -> anyhow::Result<T> {
     let (text, name) = (files::read_text(path)?, files::name(path));
@@ -52,6 +52,13 @@ fn of_pages(text: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
         let sequences = verdicts.iter().map(|proved| proved.verdict.sequence);
         let is_whole = sequences.eq(next.saturating_sub(verdicts.len() as u64)..*next);
         ensure!(is_whole, "the page before verdict {next} leaves a verdict out, or repeats one");
+    }
+    if pages.iter().any(|page| page.shard.is_none()) {
+        let all = pages.iter().flat_map(|page| &page.verdicts);
+        let given = BTreeSet::from_iter(all.map(|proved| proved.verdict.sequence));
+        for (before, after) in given.iter().zip(given.iter().skip(1)) {
+            ensure!(after - before == 1, "they leave out verdicts {} to {}", before + 1, after - 1);
+        }
     }
     Ok(pages.into_iter().flat_map(|page| page.verdicts).collect())
 }

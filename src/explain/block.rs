@@ -18,7 +18,11 @@ pub async fn tell(client: &Client, shard: u16, slot: u32, output: Output) -> any
         Ok(progress) if progress.step == Step::Final => {
             return Ok(output.print(&Account(progress))?);
         }
-        Err(error) if error.code() != Some(ErrorCode::NotFound) => return Err(error.into()),
+        Err(error)
+            if !matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::ValidatorsOnly)) =>
+        {
+            return Err(error.into());
+        }
         answer => answer.ok(),
     };
     // One request for both, since behind a proxy the next may go to another node.

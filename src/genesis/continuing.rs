@@ -3,7 +3,7 @@
 mod survey;
 
 use super::load;
-use crate::{files, output::Output, remote::parse_url};
+use crate::{files, output::Output, remote::NodeUrl};
 use anyhow::{Context, ensure};
 use lattice_node::{Node, anchor_in};
 use lattice_protocol::{Anchor, Committee, Digest, Genesis, era_of};
@@ -32,7 +32,7 @@ pub struct Args {
     data: Option<PathBuf>,
     /// The HTTP addresses of all nodes that are still up, the folder's own too. They are watched for
     /// up to 70 s, to check that the network has stopped and that none holds more
-    #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_url)]
+    #[arg(long, value_name = "URL", num_args = 1.., value_parser = NodeUrl)]
     ask: Vec<Url>,
     /// Go on without asking, or although one of them goes on, holds more or does not answer
     #[arg(long)]

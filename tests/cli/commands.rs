@@ -305,6 +305,30 @@ fn submit_needs_a_shard_just_while_the_key_has_several() {
 }
 
 #[test]
+fn submit_leaves_the_genesis_files_only_shard_once_that_is_retired() {
+    let (folder, mut genesis) = (folder(), vectors()["genesis"].take());
+    genesis["producers"].as_array_mut().unwrap().truncate(1);
+    genesis["rules"]["shards"] = 1.into();
+    folder.write("genesis.json", genesis.to_string());
+    let network = *Committee::new(serde_json::from_value(genesis).unwrap()).unwrap().id();
+    let key = Secret::test_producer(1, 0).signing_key();
+    let changes = vec![Change::AddShard { shard: 1, key }, Change::RetireShard { shard: 0 }];
+    let moved = [handover_in(&network, 0, changes)];
+    let is_known = Cell::new(false);
+    let node = node(move |path, times| match (path, times) {
+        ("/v1/status" | CURRENT, _) => Some((200, json!(Status { network, ..Status::default() }))),
+        ("/v1/blocks", 0) => {
+            is_known.set(true);
+            Some(refusal(422, "refused"))
+        }
+        ("/v1/handovers", _) if is_known.get() => page_of(&moved),
+        ("/v1/blocks/0/1?current=true", _) => Some(refusal(404, "not-found")),
+        _ => None,
+    });
+    folder.says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 1, slot 1: logged");
+}
+
+#[test]
 fn a_verdict_is_called_missing_only_by_a_node_that_is_up_to_date() {
     let verdict = vectors()["verdict_of_era_2"].take();
     let block = format!("{}/{}", verdict["shard"], verdict["slot"]);

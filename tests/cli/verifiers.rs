@@ -162,3 +162,18 @@ fn a_repeated_key_is_refused() {
     folder.write("twice", format!(r#"{{"version":{{"decision":"reject"}},{rest},"version":1}}"#));
     assert_ne!(folder.exit_code("verify twice"), 0, "verify passed text that no proof covers");
 }
+
+#[test]
+fn a_file_may_lack_no_page_between_two_others() {
+    let folder = folder();
+    let [first, second, third] = three_verdicts().map(
+        |it| json!({"next": it["sequence"].as_u64().unwrap() + 1, "verdicts": [it], "total": 7}),
+    );
+    let emptied = json!({"verdicts": [], "next": 6, "total": 7});
+    for between in [String::new(), emptied.to_string(), first.to_string()] {
+        folder.write("pages", format!("{first}{between}{third}"));
+        folder.says("verify pages", 2, "leave out verdicts 5 to 5");
+    }
+    folder.write("pages", format!("{third}{first}{second}{first}"));
+    folder.run("verify pages", 0);
+}

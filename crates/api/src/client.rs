@@ -2,6 +2,7 @@
 
 use crate::{
     limits::HEAD_BYTES,
+    position::HISTORY_HEADER,
     wire::{
         AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
         PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, ShardDetail, ShardList,
@@ -17,12 +18,13 @@ use lattice_protocol::{
     Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
     Succession, ValidatorId, WorkProof, era_of,
 };
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{RequestBuilder, Response, StatusCode, header::HeaderValue};
 use serde::de::DeserializeOwned;
 use std::{
     fmt::Display,
+    ops::Range,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -84,13 +86,21 @@ where
     loop {
         tries += 1;
         match request().await {
-            Err(error @ ClientError::Transport(_)) => return Err(error),
+            // Where a connection was made, a proxy may have chosen a node that hangs.
+            Err(ClientError::Transport(cause)) if cause.is_connect() => return Err(cause.into()),
             Err(error)
                 if error.is_transient() && (tries < LEAST_TRIES || Instant::now() < deadline) => {}
             outcome => return outcome,
         }
         tokio::time::sleep(RETRY_GAP).await;
     }
+}
+
+/// An address as it may be shown, without a user's name or password. It need not be well formed.
+pub fn without_login(url: &str) -> String {
+    let Some((login, place)) = url.rsplit_once('@') else { return url.to_owned() };
+    let scheme = ["http://", "https://"].into_iter().find(|it| login.starts_with(it));
+    format!("{}{place}", scheme.unwrap_or_default())
 }
 
 /// For an answer that is older than one that came before it.
@@ -122,12 +132,21 @@ impl Floor {
 }
 
 /// Clones share one pool of connections.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    url_with_login: String,
     url: String,
+    /// That of the last page of verdicts.
+    history: Arc<Mutex<Option<HeaderValue>>>,
     height: Floor,
     era: Floor,
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Client").field(&self.url).finish()
+    }
 }
 
 impl Client {
@@ -144,8 +163,8 @@ impl Client {
     }
 
     fn with(http: reqwest::Client, url: &str) -> Self {
-        let (height, era) = <_>::default();
-        Self { http, url: url.trim_end_matches('/').to_owned(), height, era }
+        let (url, (height, era, history)) = (url.trim_end_matches('/'), <_>::default());
+        Self { http, url_with_login: url.to_owned(), url: without_login(url), height, era, history }
     }
 
     /// A client of another node that shares this one's pool.
@@ -153,6 +172,7 @@ impl Client {
         Self::with(self.http.clone(), url)
     }
 
+    /// Without any login.
     pub fn url(&self) -> &str {
         &self.url
     }
@@ -258,7 +278,7 @@ impl Client {
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<VerdictPage, ClientError> {
-        json(self.page(from, limit)).await
+        self.read_page(from, self.page(from, limit)).await
     }
 
     pub async fn proved_verdicts(
@@ -266,7 +286,7 @@ impl Client {
         from: u64,
         limit: usize,
     ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
-        json(self.page(from, limit).query(&[("proofs", true)])).await
+        self.read_page(from, self.page(from, limit).query(&[("proofs", true)])).await
     }
 
     /// The shard's verdicts from sequence `from` on.
@@ -276,7 +296,11 @@ impl Client {
         from: u64,
         limit: usize,
     ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
-        json(self.page(from, limit).query(&[("proofs", true)]).query(&[("shard", shard)])).await
+        self.read_page(
+            from,
+            self.page(from, limit).query(&[("proofs", true)]).query(&[("shard", shard)]),
+        )
+        .await
     }
 
     /// For a client that has the first `known_handovers`. Only the first proof brings any others.
@@ -287,7 +311,7 @@ impl Client {
         limit: usize,
     ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
         let page = self.page(from, limit).query(&[("proofs", true)]);
-        json(page.query(&[("known_handovers", known_handovers)])).await
+        self.read_page(from, page.query(&[("known_handovers", known_handovers)])).await
     }
 
     pub async fn verdict_summaries(
@@ -295,7 +319,7 @@ impl Client {
         from: u64,
         limit: usize,
     ) -> Result<VerdictPage<VerdictSummary>, ClientError> {
-        json(self.page(from, limit).query(&[("reports", false)])).await
+        self.read_page(from, self.page(from, limit).query(&[("reports", false)])).await
     }
 
     /// Reports counted after `height`, as far as the node remembers.
@@ -422,19 +446,39 @@ impl Client {
     }
 
     async fn handovers_before(&self, finality: &Finality) -> Result<Vec<Handover>, ClientError> {
-        let (needed, mut all) = (era_of(finality.header.view) as usize, Vec::new());
-        while all.len() < needed {
+        self.handovers_of(0..era_of(finality.header.view) as usize).await
+    }
+
+    /// Those that end these eras, unchecked.
+    pub async fn handovers_of(&self, eras: Range<usize>) -> Result<Vec<Handover>, ClientError> {
+        let mut all = Vec::new();
+        while all.len() < eras.len() {
+            let from = eras.start + all.len();
             // Behind a proxy, the proof may have come from another node.
             let page = once_sure(|| async {
-                let page = self.handovers(all.len()).await?.handovers;
-                let cause = || format!("the node has only {} of {needed} handovers", all.len());
+                let page = self.handovers(from).await?.handovers;
+                let cause = || format!("the node has only {from} of {} handovers", eras.end);
                 if page.is_empty() { Err(lagging(cause())) } else { Ok(page) }
             });
-            let page = page.await?;
-            all.extend(page);
+            all.extend(page.await?);
         }
-        all.truncate(needed);
+        all.truncate(eras.len());
         Ok(all)
+    }
+
+    /// It fails with `other-history` if verdicts before `from` were given up since the last page.
+    async fn read_page<T: DeserializeOwned>(
+        &self,
+        from: u64,
+        mut request: RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let history = || self.history.lock().expect("no holder panics");
+        if let Some(last) = history().clone().filter(|_| from > 0) {
+            request = request.header(HISTORY_HEADER, last);
+        }
+        let response = send(request).await?;
+        *history() = response.headers().get(HISTORY_HEADER).cloned();
+        decode(response).await
     }
 
     fn page(&self, from: u64, limit: usize) -> RequestBuilder {
@@ -442,11 +486,11 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url))
+        self.http.get(format!("{}{path}", self.url_with_login))
     }
 
     fn post(&self, path: &str) -> RequestBuilder {
-        self.http.post(format!("{}{path}", self.url))
+        self.http.post(format!("{}{path}", self.url_with_login))
     }
 }
 
@@ -480,10 +524,8 @@ async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientErro
 
 fn parse<T: DeserializeOwned>(body: &[u8], status: StatusCode) -> Result<T, ClientError> {
     serde_json::from_slice(body).map_err(|cause| match status {
-        StatusCode::TOO_MANY_REQUESTS
-        | StatusCode::BAD_GATEWAY
-        | StatusCode::SERVICE_UNAVAILABLE
-        | StatusCode::GATEWAY_TIMEOUT => ClientError::Gateway(status),
+        StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT => ClientError::Gateway(status),
+        _ if status.is_server_error() => ClientError::Gateway(status),
         _ => ClientError::Unexpected(format!("status {status}, {cause}")),
     })
 }

@@ -5,9 +5,12 @@
 //! *notices*: open disputes, and alarms that no verdict raised. A dispute that closed before the
 //! client heard of it is announced just before its verdict. A follower has no ledger, and so no notices.
 
-use crate::wire::{AlarmRaised, DisputeOpened, ErrorBody, Event, VerdictSummary};
+use crate::{
+    position::HistoryTag,
+    wire::{AlarmRaised, DisputeOpened, ErrorBody, Event, VerdictSummary},
+};
 use lattice_ledger::Ledger;
-use lattice_protocol::{BlockRef, Header};
+use lattice_protocol::{BlockRef, Committee, Header};
 use std::{fmt, ops::Range, str::FromStr, sync::Arc};
 
 /// Each verdict has three places: its dispute, itself and its alarm.
@@ -24,6 +27,8 @@ pub struct Cursor {
     place: u64,
     /// The last notice sent.
     mark: Mark,
+    /// `None` in the id `0`, and in those of releases up to 0.5.0.
+    history: Option<HistoryTag>,
 }
 
 /// Where the history ends at one height.
@@ -85,12 +90,29 @@ impl Tip {
 
 impl Cursor {
     /// Past everything at `tip`.
-    pub fn at_end_of(tip: &Tip) -> Self {
+    pub fn at_end_of(tip: &Tip, genesis: &Committee) -> Self {
         let mark = match &tip.notices {
             Some(notices) => notices.last().map_or((0, 0), |(mark, _)| *mark).max((tip.time_us, 0)),
             None => (tip.time_us, u64::MAX),
         };
-        Self { place: tip.verdict_count * PLACES, mark }
+        Self {
+            place: tip.verdict_count * PLACES,
+            mark,
+            history: Some(HistoryTag::of(genesis.history())),
+        }
+    }
+
+    /// The same place in the history that `genesis` is of, if that has all verdicts before it.
+    pub fn carried_into(self, genesis: &Committee) -> Result<Self, ErrorBody> {
+        let history = self.history.unwrap_or_else(|| HistoryTag::unnamed(genesis));
+        let mut carried = Self { history: Some(HistoryTag::of(genesis.history())), ..self };
+        for anchor in history.anchors_since(genesis, self.place.saturating_add(1) / PLACES)? {
+            // The disputes that it has announced since were given up, and log time has gone back.
+            let end = anchor.last_header();
+            carried.place = carried.place.min(end.verdict_count * PLACES);
+            carried.mark = carried.mark.min((end.time_us, u64::MAX));
+        }
+        Ok(carried)
     }
 
     /// The first verdict of which anything is left to send.
@@ -154,7 +176,8 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.place, self.mark.0, self.mark.1)
+        write!(f, "{}-{}-{}", self.place, self.mark.0, self.mark.1)?;
+        self.history.map_or(Ok(()), |HistoryTag(tag)| write!(f, "-{tag}"))
     }
 }
 
@@ -165,7 +188,11 @@ impl FromStr for Cursor {
         let numbers: Result<Vec<u64>, _> = id.split('-').map(str::parse).collect();
         match numbers.as_deref() {
             Ok([0]) => Ok(Self::default()),
-            Ok(&[place, time_us, key]) => Ok(Self { place, mark: (time_us, key) }),
+            Ok(&[place, time_us, key, ref tag @ ..]) if tag.len() <= 1 => Ok(Self {
+                place,
+                mark: (time_us, key),
+                history: tag.first().copied().map(HistoryTag),
+            }),
             _ => Err(format!("{id:?} is not an event's id, or 0 for the network's start")),
         }
     }

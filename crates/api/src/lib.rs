@@ -17,6 +17,7 @@ mod margin;
 pub mod metrics;
 mod overload;
 mod pauses;
+mod position;
 mod producer_keys;
 mod progress;
 mod recent;

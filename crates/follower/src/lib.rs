@@ -11,6 +11,7 @@ mod forwarding;
 mod horizon;
 mod judge;
 mod metrics;
+mod names;
 mod places;
 mod polling;
 mod routes;

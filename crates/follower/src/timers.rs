@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// For a request to connect, and for each part of its answer. An upstream holds one for a second.
 pub const SILENCE: Duration = Duration::from_secs(5);
+/// It is divided among a name's addresses, so each is tried within [`SILENCE`].
+pub const CONNECTING: Duration = Duration::from_secs(4);
 /// For a whole answer. A page takes this long on a line of 300 kbit/s.
 pub const LONGEST_ANSWER: Duration = Duration::from_secs(30);
 /// A validator holds a receipt for 5 s.

@@ -1,7 +1,11 @@
 //! One validator or follower that this one reads from. Whatever it sends is bounded in bytes and time.
 
-use crate::timers::{HEARD_WITHIN, LONGEST_ANSWER, RECEIPT_PATIENCE, SILENCE};
+use crate::{
+    names::Resolver,
+    timers::{CONNECTING, HEARD_WITHIN, LONGEST_ANSWER, RECEIPT_PATIENCE, SILENCE},
+};
 use lattice_api::{
+    client::without_login,
     following::{Stretch, StretchQuery, UpstreamState, UpstreamStatus},
     limits::PAGE_BYTES,
     wire::{ErrorBody, word},
@@ -53,6 +57,7 @@ impl Upstream {
         // A redirect would let an upstream aim the follower at any other server.
         let http =
             reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let http = http.dns_resolver(Arc::new(Resolver::default())).connect_timeout(CONNECTING);
         let http = http.pool_idle_timeout(SILENCE).timeout(LONGEST_ANSWER).build();
         Self {
             url: url.trim_end_matches('/').to_owned(),
@@ -86,7 +91,9 @@ impl Upstream {
         let (status, at) = &mut *self.standing.lock();
         if at.replace(Instant::now()).is_none() || status.state != state {
             match state {
-                UpstreamState::Current => tracing::info!(url = self.url, "an upstream is current"),
+                UpstreamState::Current => {
+                    tracing::info!(url = without_login(&self.url), "an upstream is current")
+                }
                 _ => self.warn(&format!("is {}", word(&state)), cause),
             }
         }
@@ -95,7 +102,11 @@ impl Upstream {
     }
 
     pub fn warn(&self, trouble: &str, cause: impl Display) {
-        tracing::warn!(url = self.url, cause = cause.to_string(), "an upstream {trouble}");
+        tracing::warn!(
+            url = without_login(&self.url),
+            cause = cause.to_string(),
+            "an upstream {trouble}"
+        );
     }
 
     pub fn get(&self, path: &str) -> RequestBuilder {

@@ -59,15 +59,38 @@ pub fn exit_soon(status: u8) {
 /// Tokio and `std` would otherwise carry on without the task or thread that panicked.
 pub fn exit_on_panic() {
     const PANICKED: u8 = 101;
+    const UNAVAILABLE: u8 = 3;
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         // A producer's data could otherwise end every node that fetches it. The fetch fails instead.
         if lattice_execution::is_data_thread() {
             return tracing::error!(%panic, "the data source panicked");
         }
+        if let Some(cause) = panic.payload_as_str().filter(|it| is_lack_of_threads(it)) {
+            exit_soon(UNAVAILABLE);
+            tracing::error!(cause, "stopped for lack of a thread: check TasksMax and `ulimit -u`");
+            logs::flush();
+            process::exit(UNAVAILABLE.into());
+        }
         exit_soon(PANICKED);
         logs::flush();
         report(panic);
         process::exit(PANICKED.into());
     }));
+}
+
+/// Tokio's pool and `std`'s plain spawns report this fault of the machine only by a panic.
+fn is_lack_of_threads(message: &str) -> bool {
+    ["OS can't spawn worker thread", "failed to spawn thread"]
+        .iter()
+        .any(|it| message.starts_with(it))
+}
+
+#[test]
+fn tokios_panic_for_lack_of_a_thread_is_recognized() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.thread_stack_size(1 << 60).build().unwrap();
+    let spawn = std::panic::AssertUnwindSafe(|| drop(runtime.spawn_blocking(|| ())));
+    let panic = std::panic::catch_unwind(spawn).unwrap_err();
+    assert!(is_lack_of_threads(panic.downcast_ref::<String>().unwrap()));
 }

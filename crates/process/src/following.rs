@@ -29,7 +29,10 @@ impl Process {
     ) -> anyhow::Result<()> {
         let (network, capacity) = (*genesis.id(), lattice_follower::capacity(raise_descriptors()?));
         let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
-        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        let mut builder = Builder::new_multi_thread();
+        // At a limit on threads, Tokio would queue the disk's work for ever once its last had retired.
+        builder.thread_keep_alive(std::time::Duration::MAX);
+        let runtime = builder.worker_threads(threads).enable_all().build()?;
         let outcome = runtime.block_on(async {
             let follower = Follower::open(genesis, disk, upstreams, logs::dropped_lines)?;
             let listener = listen(api).with_context(|| format!("cannot serve HTTP on {api}"))?;

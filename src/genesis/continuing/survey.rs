@@ -69,6 +69,7 @@ impl Survey {
             let client = Client::new(node.as_str());
             let status = timeout(NODE_AWAITED_FOR, client.status()).await.ok().and_then(Result::ok);
             if let Some(Status { network, .. }) = status {
+                let node = client.url();
                 ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
             }
             Ok(Holding::new(client.url().to_owned(), status))

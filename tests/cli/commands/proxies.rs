@@ -89,3 +89,58 @@ fn a_command_that_runs_out_of_time_says_what_the_node_waits_for() {
         folder().says(&format!("{command} --timeout 1s {waiting}"), 3, "no quorum yet");
     }
 }
+
+#[tokio::test]
+async fn it_keeps_the_proof_too_if_every_other_request_hangs() {
+    let client = Client::new(&in_turn(0, |_| (LOST, Value::Null)).replace("--node ", "http://"));
+    assert_eq!(client.verdict(0, 1).await.unwrap().unwrap().proof.handovers.len(), 2);
+}
+
+#[test]
+fn a_proxys_own_failure_is_no_bad_input() {
+    for status in [408, 500, 507, 522] {
+        let node = node(move |_, times| (times == 0).then_some((status, Value::Null)));
+        folder().says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "logged");
+    }
+}
+
+#[test]
+fn no_command_shows_a_proxys_password() {
+    let node = node(|_, _| Some((401, Value::Null)));
+    let host = node.strip_prefix("--node ").unwrap();
+    for login in ["me:secret@", "secret@", "https://me:secret@", "me:1/secret@", "me:secret#@"] {
+        let url = format!("{login}{host}");
+        for command in [format!("status --node {url}"), format!("follow --upstream {url} {url}")] {
+            let said = folder().run(&command, 2);
+            assert!(!said.contains("secret"), "{said}");
+        }
+    }
+    let (folder, upstream) = (folder(), format!("me:secret@{host}"));
+    let mut follow = std::process::Command::new(crate::LATTICE);
+    follow.args(["follow", "--api", "127.0.0.1:0", "--upstream", &upstream]).current_dir(&folder.0);
+    let mut follower = follow.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let log = BufReader::new(follower.stderr.take().unwrap());
+    let line = log.lines().map_while(Result::ok).find(|line| line.contains(host));
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert!(!line.unwrap().contains("secret"));
+}
+
+#[test]
+fn a_follower_explains_an_open_block() {
+    let follower = node(|path, _| (!is_current(path)).then(|| refusal(501, "validators-only")));
+    folder().says(&format!("explain 0/1 {follower}"), 0, "It waits.");
+}
+
+#[test]
+fn handovers_that_were_too_many_for_a_saved_proof_are_fetched() {
+    let (folder, mut verdict, mut stakes) =
+        (folder(), vectors()["verdict_of_era_2"].take(), stakes());
+    (verdict["proof"]["handovers"], stakes["handovers"]) = (json!([]), json!([]));
+    folder.write("verdict", verdict.to_string());
+    folder.write("stakes", stakes.to_string());
+    let (current, lagging) = (node(|path, _| old_state(path)), node(|_, _| None));
+    for command in ["verify verdict", "verify --stakes stakes", "explain 0 verdict"] {
+        folder.run(&format!("{command} {current}"), 0);
+        folder.says(&format!("{command} {lagging}"), 3, "only 0 of 2 handovers");
+    }
+}

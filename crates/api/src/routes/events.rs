@@ -57,12 +57,14 @@ pub async fn stream_events(
     let resumed = after.map(str::parse::<Cursor>).transpose();
     let resumed = resumed.map_err(|cause| ErrorCode::BadRequest.because(cause))?;
     let (source, shard) = (desk.source.clone(), query.shard);
+    let genesis = source.latest().succession().first().clone();
+    let resumed = resumed.map(|at| at.carried_into(&genesis)).transpose()?;
     let proved =
         source.serving(&|it| resumed.is_some_and(|at| !at.has_passed(it.verdict_count())))?;
     shard.map_or(Ok(()), |shard| proved.ensure_shard(shard))?;
     let is_frozen = || ErrorCode::CatchingUp.because("the node is frozen");
     time_to_freeze(&*source).ok_or_else(is_frozen)?;
-    let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(&proved.tip()));
+    let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(&proved.tip(), &genesis));
     let lease = desk.shares.event_streams.lease(peer, 1);
     let lease = lease.ok_or_else(|| ErrorCode::Busy.because("too many event streams are open"))?;
 

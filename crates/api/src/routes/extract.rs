@@ -30,7 +30,13 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Submission<T> {
         let (head, body) = request.into_parts();
         let body = receive(head.uri.path(), body).await?;
         let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
-        let parsed = axum::Json::from_bytes(json).map(|axum::Json(value)| Self(value));
-        parsed.map_err(|rejection| ErrorCode::BadRequest.because(rejection.body_text()))
+        let axum::Json(value) = axum::Json::from_bytes(json)
+            .map_err(|rejection| ErrorCode::BadRequest.because(rejection.body_text()))?;
+        // Types that answers have too must let unknown keys pass there.
+        let (mut text, mut unknown) = (serde_json::Deserializer::from_slice(json), None);
+        _ = serde_ignored::deserialize::<_, _, T>(&mut text, |key| {
+            unknown.get_or_insert_with(|| format!("unknown field `{key}`"));
+        });
+        unknown.map_or(Ok(Self(value)), |cause| Err(ErrorCode::BadRequest.because(cause)))
     }
 }

@@ -40,6 +40,6 @@ pub async fn allow(request: Request, next: Next) -> Response {
     if !is_open(request.method().as_str().as_bytes(), request.uri().path()) {
         return next.run(request).await;
     }
-    let exposed = [(header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after")];
+    let exposed = [(header::ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after, lattice-history")];
     (ANYONE, exposed, next.run(request).await).into_response()
 }

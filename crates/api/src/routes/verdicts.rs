@@ -4,10 +4,11 @@ use super::extract::{Path, Query};
 use crate::{
     feed::Archive,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
+    position::{HISTORY_HEADER, HistoryTag},
     source::Desk,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
 };
-use axum::{Json, extract::State};
+use axum::{Json, extract::State, http::HeaderMap, response::IntoResponse};
 use lattice_protocol::{Evidence, Proof, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -98,13 +99,34 @@ enum ListedVerdict {
 }
 
 /// Final verdicts in order
-#[utoipa::path(get, path = "/v1/verdicts", tag = "verdicts", params(PageQuery),
+#[utoipa::path(get, path = "/v1/verdicts", tag = "verdicts",
+    params(PageQuery, ("Lattice-History" = Option<String>, Header, description = "That header of the page whose `next` is `from`")),
     responses((status = 200, description = "A page of at most 1 MiB", body = VerdictPage<ListedVerdict>)),
 )]
 pub async fn list_verdicts(
     State(desk): State<Desk>,
     Query(query): Query<PageQuery>,
-) -> Result<Json<VerdictPage<Box<RawValue>>>, ErrorBody> {
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, ErrorBody> {
+    let genesis = desk.source.latest().succession().first().clone();
+    let is_past_the_end = || query.from > desk.source.latest().verdict_count();
+    if let Some(named) = headers.get(HISTORY_HEADER) {
+        let tag = named.to_str().ok().and_then(|it| it.parse().ok());
+        let tag =
+            tag.ok_or_else(|| ErrorCode::BadRequest.because("Lattice-History is not a page's"))?;
+        HistoryTag(tag).anchors_since(&genesis, query.from)?;
+    } else if genesis.history() != genesis.id() && is_past_the_end() {
+        // It names no history, but cannot be from this one, unless the node lags.
+        desk.source.clone().confirmation().await?;
+        if is_past_the_end() {
+            HistoryTag::of(genesis.id()).anchors_since(&genesis, query.from)?;
+        }
+    }
+    let HistoryTag(tag) = HistoryTag::of(genesis.history());
+    Ok(([(HISTORY_HEADER, tag.to_string())], read_page(&desk, query)?))
+}
+
+fn read_page(desk: &Desk, query: PageQuery) -> Result<Json<VerdictPage<Box<RawValue>>>, ErrorBody> {
     if query.proofs && !query.reports {
         let cause = "a proof covers the reports, so proofs=true needs reports=true";
         return Err(ErrorCode::BadRequest.because(cause));

@@ -45,6 +45,7 @@ pub enum ErrorCode {
     Damaged,
     Forked,
     ValidatorsOnly,
+    OtherHistory,
 }
 
 impl ErrorCode {

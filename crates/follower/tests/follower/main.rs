@@ -3,6 +3,7 @@
 mod disks;
 mod forwarding;
 mod mock;
+mod positions;
 mod rig;
 mod rivals;
 mod shards;

@@ -92,6 +92,13 @@ impl Mock {
         Arc::new(Self { archive, state: watch::Sender::new(state) })
     }
 
+    /// Makes a height final under this protocol, as the later ones are then too.
+    #[allow(dead_code, reason = "the load tool shares this file")]
+    pub fn switch_to(&self, version: u16) {
+        self.state.send_modify(|it| it.finality.as_mut().unwrap().header.version = version);
+        self.grow(&[]);
+    }
+
     /// Makes a height with these verdicts final.
     pub fn grow(&self, verdicts: &[Verdict]) {
         self.grow_at(verdicts);

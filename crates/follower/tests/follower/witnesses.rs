@@ -81,3 +81,15 @@ async fn a_follower_refuses_a_false_proof_and_passes_on_the_true_one_after_it() 
     assert_eq!(tell(|_| {}).await, 200);
     is_shown(&restored, &lost).await;
 }
+
+#[tokio::test]
+async fn an_unknown_key_is_refused_at_any_depth_of_a_proof() {
+    let (lost, restored) = lost_and_restored(1).await;
+    let url = format!("{}/v1/proofs", Running::behind(&[&restored.url]).await.client.url());
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for place in ["", "/finality", "/finality/header", "/finality/certificate", "/handovers/0"] {
+        let mut body = serde_json::json!(lost.latest().testimony(0, TESTIMONY_BYTES).unwrap());
+        body.pointer_mut(place).unwrap()["colour"] = 1.into();
+        assert_eq!(http.post(&url).json(&body).send().await.unwrap().status(), 400, "{place}");
+    }
+}

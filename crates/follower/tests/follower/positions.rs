@@ -1,0 +1,71 @@
+//! Streams and pages that are resumed after the network has been continued.
+
+use crate::rig::{Validator, genesis, verdicts};
+use futures::{StreamExt, TryStreamExt};
+use lattice_api::{Source, client::Client, wire::Event};
+use lattice_protocol::{Anchor, Committee};
+
+const KEPT: u64 = 4;
+
+/// A history of 8 verdicts, and one of 12 that keeps the first [`KEPT`].
+async fn old_and_new(version: u16, forked: bool) -> [Client; 2] {
+    let old = Validator::with(&genesis(), &verdicts(0..KEPT)).await;
+    old.switch_to(version);
+    let mut file = genesis().genesis().clone();
+    file.anchors.push(Anchor::at(old.latest().finality().unwrap().clone(), [0; 32]));
+    file.anchors[0].forked = forked;
+    old.grow(&verdicts(KEPT..8));
+    let new = Validator::with(&Committee::new(file).unwrap().into(), &verdicts(0..12)).await;
+    [old, new].map(|it| Client::new(&it.url))
+}
+
+async fn ids(client: &Client, count: usize) -> Vec<String> {
+    let events = client.events(Some("0")).await.unwrap();
+    events.take(count).map_ok(|(id, _)| id).try_collect().await.unwrap()
+}
+
+/// The next verdict's sequence, or the refusal's status.
+async fn resume(client: &Client, id: &str) -> Result<u64, u16> {
+    let events = client.events(Some(id)).await;
+    match events.map_err(|it| it.code().unwrap().status().as_u16())?.next().await {
+        Some(Ok((_, Event::Verdict(verdict)))) => Ok(verdict.sequence),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn an_id_resumes_only_if_all_before_it_was_kept() {
+    let [old, new] = old_and_new(6, false).await;
+    for (seen, id) in (1..).zip(ids(&old, 8).await) {
+        assert_eq!(resume(&new, &id).await, if seen <= KEPT { Ok(seen) } else { Err(410) });
+    }
+    for (seen, id) in (1..).zip(ids(&new, 11).await) {
+        assert_eq!(resume(&new, &id).await, Ok(seen));
+        assert_eq!(resume(&old, &id).await, Err(410));
+    }
+    let [old, after_a_fork] = old_and_new(6, true).await;
+    assert_eq!(resume(&after_a_fork, &ids(&old, 1).await[0]).await, Err(410));
+}
+
+#[tokio::test]
+async fn an_id_of_0_5_0_resumes() {
+    for client in old_and_new(5, false).await {
+        assert_eq!(resume(&client, "17-0-0").await, Ok(6));
+    }
+    let [_, continued_since] = old_and_new(6, false).await;
+    assert_eq!(resume(&continued_since, "11-0-0").await, Ok(KEPT));
+    assert_eq!(resume(&continued_since, "17-0-0").await, Err(410));
+}
+
+#[tokio::test]
+async fn a_page_follows_another_only_if_all_before_it_was_kept() {
+    let [old, new] = old_and_new(6, false).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let page = |of: &Client, from| http.get(format!("{}/v1/verdicts?from={from}", of.url()));
+    let history = page(&old, 0).send().await.unwrap().headers()["lattice-history"].clone();
+    for from in 0..=8 {
+        let next = page(&new, from).header("lattice-history", &history).send().await.unwrap();
+        assert_eq!(next.status(), if from <= KEPT { 200 } else { 410 });
+    }
+    assert_eq!(page(&new, 13).send().await.unwrap().status(), 410);
+}
