@@ -12,20 +12,39 @@ pub struct Listening {
     since: Option<Instant>,
     /// The peers that have their own records.
     present: BTreeMap<ValidatorId, Presence>,
+    last_answer: Option<Instant>,
     pub is_over: bool,
 }
 
 struct Presence {
     since: Instant,
-    /// One that still listens is asked again and again, so it was away if it answers after this.
+    /// One that has not joined is asked again and again, so it is away if it is silent beyond this.
     due: Option<Instant>,
 }
 
+impl Presence {
+    fn lasts(&self, now: Instant) -> bool {
+        self.due.is_none_or(|due| now <= due)
+    }
+}
+
 impl Listening {
-    pub fn note_answer(&mut self, peer: ValidatorId, credence: Credence, now: Instant) {
-        let stayed = self.present.remove(&peer).filter(|it| it.due.is_none_or(|due| now <= due));
+    /// A peer that has vouched is asked in about one of `rounds_apart` rounds.
+    pub fn note_answer(
+        &mut self,
+        peer: ValidatorId,
+        credence: Credence,
+        rounds_apart: u32,
+        now: Instant,
+    ) {
+        // Someone is asked in every round, so a silence of all is an outage among any number.
+        if self.last_answer.replace(now).is_some_and(|last| now - last > AWAY_AFTER) {
+            self.present.retain(|_, it| it.due.is_none());
+        }
+        let stayed = self.present.remove(&peer).filter(|it| it.lasts(now));
         if credence.has_own_record() {
-            let due = (credence == Credence::Listening).then_some(now + AWAY_AFTER);
+            let patience = if credence == Credence::Listening { 1 } else { rounds_apart };
+            let due = (!credence.has_joined()).then_some(now + AWAY_AFTER * patience);
             self.present.insert(peer, Presence { since: stayed.map_or(now, |it| it.since), due });
         }
     }
@@ -42,8 +61,9 @@ impl Replica {
     }
 
     /// Since when a quorum with their own records has been up, for any witness to find.
-    pub(super) fn own_quorum_since(&self) -> Option<Instant> {
-        let mut arrivals = Vec::from_iter(self.listening.present.values().map(|it| it.since));
+    pub(super) fn own_quorum_since(&self, now: Instant) -> Option<Instant> {
+        let present = self.listening.present.values().filter(|it| it.lasts(now));
+        let mut arrivals = Vec::from_iter(present.map(|it| it.since));
         arrivals.sort_unstable();
         let peers = self.committee.seats().quorum() - usize::from(self.claim.is_own());
         arrivals.get(peers.checked_sub(1)?).copied()
