@@ -29,6 +29,24 @@ async fn a_network_that_runs_starts_or_holds_is_not_given_up() {
 }
 
 #[tokio::test]
+async fn holders_that_lose_their_quorum_say_so_and_can_be_continued() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    start(&mut homes, 0..4).await;
+    let wait = async |api: &Client| api.status().await.ok()?.wait;
+    for node in 0..4 {
+        homes.until(node, async |api| Some(matches!(wait(api).await?, Wait::Hold { .. }))).await;
+    }
+    (2..4).for_each(|node| homes.kill(node));
+    let too_few = Wait::Quorum { answered: 2, needed: 3 };
+    for node in 0..2 {
+        homes.until(node, async |api| Some(wait(api).await? == too_few)).await;
+    }
+    homes.folder.run(&continuing(&homes, 0..2), 0);
+}
+
+#[tokio::test]
 async fn the_last_whole_handovers_are_kept_if_they_lie_beside_the_record() {
     let mut homes = Homes::started();
     homes.decide(1).await;

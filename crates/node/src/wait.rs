@@ -1,6 +1,7 @@
 //! Why a node cannot vote yet, or not for finality.
 
 use crate::timers::LACK_TOLD_AFTER;
+use lattice_link::Traffic;
 use lattice_ordering::{Answers, Progress};
 use lattice_protocol::Rules;
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use tokio::time::Instant;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "for", rename_all = "kebab-case")]
 pub enum Wait {
-    /// It has just started, and too few validators have said how far the network is.
+    /// Too few validators have answered since its start, or are in reach for its hold to end.
     Quorum { answered: u64, needed: u64 },
     /// A quorum has answered, but too few of it have their own signing record. The rest may have
     /// forgotten verdicts.
@@ -32,6 +33,14 @@ pub enum Wait {
 impl Wait {
     pub(crate) fn hold(left: Duration) -> Self {
         Self::Hold { seconds_left: left.as_secs_f64().ceil() as u64 }
+    }
+
+    /// It does not end by itself. `None`, as in any stall, while too few peers are known to be lost.
+    pub(crate) fn of_stopped_hold(traffic: &Traffic, rules: &Rules) -> Option<Self> {
+        let lost = traffic.peers_silent.saturating_sub(traffic.peers_detoured);
+        let answered = u64::from(rules.validators).saturating_sub(lost);
+        let needed = rules.quorum() as u64;
+        (answered < needed).then_some(Self::Quorum { answered, needed })
     }
 
     pub(crate) fn to_join(Answers { all, intact }: Answers, rules: &Rules) -> Self {
