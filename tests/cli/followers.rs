@@ -191,3 +191,22 @@ async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
     homes.until(0, async |api| Some(has_stopped(api.status().await.ok()?.wait?))).await;
     assert!(homes.client(NEAR).verdict(0, 2).await.unwrap().is_some());
 }
+
+/// All may be back on snapshots from before it had its seat, and only its follower can show that.
+#[tokio::test]
+#[should_panic(expected = "no proof can get in")]
+async fn known_issue_a_node_that_waits_for_its_seat_hears_its_followers() {
+    let (homes, newcomer) = (Homes::new(), 6);
+    let (address, flags) = (homes.address(newcomer), homes.flags(newcomer));
+    homes.shell(&format!("mkdir {newcomer}"));
+    homes.folder.run(&format!("keygen {newcomer}/v --address {address}"), 0);
+    let mut command = Command::new(LATTICE);
+    command.args(format!("node {flags} --join --listen {address}").split(' '));
+    command.current_dir(&homes.folder.0).stderr(File::create(homes.folder.path("log6")).unwrap());
+    let _node = crate::reset::Running(command.spawn().unwrap());
+    let waits =
+        async |_: &Client| Some(homes.folder.read("log6").contains("waiting for validators"));
+    homes.until(newcomer, waits).await;
+    let answers = homes.until(newcomer, async |api| Some(api.status().await.is_ok()));
+    tokio::time::timeout(Duration::from_secs(5), answers).await.expect("no proof can get in");
+}

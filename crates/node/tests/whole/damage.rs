@@ -134,6 +134,17 @@ async fn known_issue_a_backup_s_node_catches_up_though_its_next_verdict_is_lost_
     assert!(cluster.node(0).is_ready(), "it stays behind");
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "of the backup's verdicts")]
+async fn known_issue_a_short_backup_gives_back_what_it_has_though_all_hashes_are_lost_too() {
+    let files = [DataFile::Verdicts, DataFile::Tree];
+    let (cluster, count) = restored_from_a_backup(&files, 100, 7).await;
+    for node in 1..4 {
+        let lacked = (0..count).filter(|&it| cluster.node(node).archive().get(it).is_err()).count();
+        assert!(lacked == 0, "node {node} lacks {lacked} of the backup's verdicts, of {count}");
+    }
+}
+
 /// Sends out the folder as it is at each finalize vote, with that vote's header.
 struct AtFinalizeVotes(Arc<MemoryDisk>, mpsc::Sender<(Digest, MemoryDisk)>);
 
