@@ -3,7 +3,7 @@
 //! Only an era's own set is known to have at most `f` faulty. So the block goes to the new set whole,
 //! and keeps nothing of a leaver that could count against the right outcome.
 
-use crate::{Band, Ledger, OpenBlock, Phase, Vote, closing};
+use crate::{Band, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, closing};
 use lattice_protocol::{Change, Reading, Rules, Signers, ValidatorId};
 use lattice_rules::{Span, refutes, sampling::Order};
 use std::sync::Arc;
@@ -37,8 +37,14 @@ impl OpenBlock {
     fn await_newcomers(&mut self, rules: &Rules, now_us: u64) {
         self.answered_us = now_us;
         if let Phase::Disputed(dispute) = &mut self.phase {
-            dispute.due_us = closing::due_us(rules, self.logged_us, now_us);
-            (dispute.deadline_us, dispute.decided_us) = (now_us + rules.window_us, None);
+            dispute.decided_us = None;
+            if dispute.quorum_us.is_some() {
+                // A whole window would also be one more for liars who look alive and never report.
+                dispute.deadline_us = dispute.deadline_us.max(now_us + PATIENCE_US);
+            } else {
+                dispute.due_us = closing::due_us(rules, self.logged_us, now_us);
+                dispute.deadline_us = now_us + rules.window_us;
+            }
         }
     }
 }
