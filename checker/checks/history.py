@@ -119,8 +119,9 @@ class History:
         return next((tenure for tenure in tenures if self._is_signed_in(tenure.era, signed)), None)
 
     def operator(self, verdict: Json, validator: int) -> Operator:
-        """Who answers for the seat's report."""
-        reports = self.verdicts.get(formats.place(verdict), {}).get("reports", [])
+        """Who answers for the seat's report. Only a whole verdict says that added seats judged."""
+        verdict = self.verdicts.get(formats.place(verdict), verdict)
+        reports = verdict.get("reports", [])
         signers = (self.signer(verdict, r) for r in reports if r["validator"] == validator)
         tenures = [*filter(None, signers), *self.eras.tenures_during(verdict, validator)]
         return validator, tenures[0].operator if tenures else 0

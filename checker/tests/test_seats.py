@@ -4,6 +4,7 @@ import unittest
 from math import inf
 
 from checker import eras
+from checker.checks.history import History, outline
 from checker.checks.suite import check_record
 from checker.checks.timing import outages
 from checker.formats import Json
@@ -107,6 +108,13 @@ class Disputes(unittest.TestCase):
         self.assertIn("rule", broken([GROWTH], signers, **after))
         early = broken([GROWTH], signers, reports=reports_with(4), **before)
         self.assertIn("report-signature", early)
+
+    def test_a_newcomer_answers_for_an_older_block_that_was_first_seen_as_an_event(self) -> None:
+        grown = life(ERA_US) | {"extension": eras.GROWN, "reports": reports_with(4)}
+        history = History(sample_after([GROWTH], (0, 1, 4, 5), **grown).record(), [])
+        [whole] = history.disputes()
+        self.assertEqual(history.operator(whole, 4), (4, 1))
+        self.assertEqual(history.operator(outline(whole), 4), (4, 1))
 
     def test_a_leaver_has_no_say_in_later_blocks(self) -> None:
         late = broken([GROWTH, SHRINKING], (0, 4, 5), **life(2 * ERA_US + 1))
