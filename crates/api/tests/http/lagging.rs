@@ -347,6 +347,11 @@ async fn of_approvals_that_are_sent_at_once_only_those_that_were_needed_count() 
 #[tokio::test]
 async fn a_forked_node_does_not_pass_the_end_of_its_history_for_the_networks() {
     let mut network = Network::ready().await;
+    // The rival is far ahead after its hold, and a node without a verdict of its own would take it.
+    let block = network.open(1).await;
+    let [_, checker] = network.back(block, 300).await;
+    network.count(checker, block, reading(Finding::Valid, 300)).await;
+    network.verdict(CUT_OFF, block).await;
     let mut stream = network.client(CUT_OFF).events(None).await.unwrap();
     network.cut_off(CUT_OFF, true);
     (0..3).for_each(|validator| network.stop(validator));
@@ -362,7 +367,7 @@ async fn a_forked_node_does_not_pass_the_end_of_its_history_for_the_networks() {
     eventually(async || is_forked().await.then_some(())).await;
 
     let forked = Some(Some(ErrorCode::Forked));
-    assert_eq!(stray.verdicts(0, 1).await.err().map(code), forked);
+    assert_eq!(stray.verdicts(1, 1).await.err().map(code), forked);
     assert_eq!(stray.events(None).await.err().map(code), forked);
     let ended = async { while stream.next().await.is_some() {} };
     tokio::time::timeout(Duration::from_secs(120), ended).await.expect("the stream goes on");
