@@ -61,3 +61,28 @@ smaller burst, and for exactly a fifth of that run.
 ## What is left
 
 A speed that comes and goes inside one slice, 20 ms on a whole core, is seen by no probe, and only the bound above holds.
+
+## Open: a slow spell between two fast probes loses good blocks
+
+A tester (a model that wrote none of the code) throttled four machines fivefold for 250 ms of every 400, at a share of 0.1. Up to 8 of 24 good
+blocks were rejected, and none on 0.5.0. A slice is sized in units, so it can stretch over a whole slow spell. Both of its probes are then fast, its
+pace is ignored, and the discount stops at a fifth.
+
+I tried bounding a slice by all of the run's probes if its probe for each pace is far from the run's median. In virtual time, with slow spells of
+250 ms, a block of 0.8 s, and a start at every 10 ms of the period:
+
+| Period | Readings over 1.4 s | With the attempt | Middle reading, ms | With the attempt |
+|---|---|---|---|---|
+| 350 ms | 11 of 35 | 17 | 1,199 | 1,439 |
+| 380 ms | 8 of 38 | 8 | 1,359 | 1,359 |
+| 400 ms | 0 of 40 | 0 | 1,279 | 1,279 |
+| 450 ms | 0 of 45 | 0 | 705 | 263 |
+| 500 ms | 0 of 50 | 0 | 1,103 | 1,071 |
+
+The middle reading is the 21st shortest. The attempt was dropped. My guess is that slices fall into step with the spells, so that all probes agree,
+or the median slice is itself a stretched one. The tester's script could not decide: on a crowded host it rejected 0 of 24 twice with the attempt,
+and once without.
+
+The error goes both ways: at a period of 350 ms, and without the attempt, the shortest reading of a 4 s block was 1,846 ms.
+
+`known_issue_a_slow_spell_between_two_fast_probes…` is expected to fail.

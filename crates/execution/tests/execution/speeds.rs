@@ -199,3 +199,79 @@ fn no_reading_is_below_the_time_spent_at_the_slowest_probe_less_the_bound_for_no
         assert!(read_us >= 0.999 * least_us, "seed {seed}: {read_us} is under {least_us}");
     }
 }
+
+/// A machine in virtual time that is five times slower for the first part of each period. Like the
+/// stopwatch's, its slices are sized in units, so one can stretch over a whole slow spell.
+struct Spells {
+    now_us: u64,
+    period_us: u64,
+    /// That of the latest slice's median chunk, which sizes the next slice.
+    slowness: u64,
+}
+
+impl Spells {
+    const SLOW_US: u64 = 250_000;
+    const SLICE_US: u64 = 200_000;
+    const PROBE_UNITS: u64 = 10_000;
+
+    /// Returns the time that it took.
+    fn work(&mut self, units: u64) -> u64 {
+        let start_us = self.now_us;
+        for done in (0..units).step_by(100) {
+            let slowness = if self.now_us % self.period_us < Self::SLOW_US { 5 } else { 1 };
+            self.now_us += (units - done).min(100) * slowness;
+        }
+        self.now_us - start_us
+    }
+
+    /// Of runs that begin all over the period.
+    fn readings_us(period_us: u64, true_us: u64) -> Vec<u64> {
+        let starts = (0..period_us).step_by(10_000);
+        starts.map(|now_us| estimate_us(Self { now_us, period_us, slowness: 1 }, true_us)).collect()
+    }
+}
+
+impl Meter for Spells {
+    /// Its units, and those that are done.
+    type Run = (u64, u64);
+
+    fn probe(&mut self) -> u32 {
+        (PROBE_NS * self.work(Self::PROBE_UNITS) as f64 / Self::PROBE_UNITS as f64) as u32
+    }
+
+    fn share(&self) -> CpuShare {
+        CpuShare::new(0.1).unwrap()
+    }
+
+    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
+        Ok((block.units, 0))
+    }
+
+    fn run(&mut self, (all, done): &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
+        let count = (*all - *done).min(budget_us.min(Self::SLICE_US) / self.slowness);
+        let mut chunks_us = [(); CHUNKS].map(|()| self.work(count.div_ceil(CHUNKS as u64)));
+        chunks_us.sort_unstable();
+        let (time_us, calm_us) = (chunks_us.iter().sum(), chunks_us[CHUNKS / 4] * CHUNKS as u64);
+        *done += count;
+        self.slowness = chunks_us[CHUNKS / 2] / count.div_ceil(CHUNKS as u64);
+        Ok(Slice {
+            time_us,
+            steps: Some(Steps { count, time_us, calm_us: calm_us.min(time_us) }),
+            units_done: *done,
+            result: (done == all).then_some(HexBytes([0; 32])),
+            ..Slice::default()
+        })
+    }
+}
+
+#[test]
+#[should_panic(expected = "a good block reads")]
+fn known_issue_a_slow_spell_between_two_fast_probes_turns_no_reading_against_a_good_block() {
+    for period_us in [350_000, 380_000, 400_000, 450_000] {
+        let readings_us = Spells::readings_us(period_us, GOOD_US);
+        assert!(
+            readings_us.iter().all(|&us| us <= 1_400_000),
+            "a good block reads {readings_us:?}"
+        );
+    }
+}
