@@ -145,13 +145,13 @@ fn holding(succession: &StoredSuccession, key: &HexBytes<32>) -> anyhow::Result<
         KeyUse::Unknown => bail!("its keys cannot be looked up until the data folder is repaired"),
     };
     let Some(member) = committee.member(seat) else { return Ok(Holding::Ended) };
-    if member.identity.signing_key == *key {
+    if gap::has_key(&member.identity, key) {
         return Ok(Holding::Seat(seat));
     }
     // The chain may not have heard of a rotation, which must not cost the operator its seat.
     let handovers = succession.new_keys(seat, usize::MAX)?;
     let tenures = Tenure::all(succession.first().genesis(), seat, &handovers);
     let seated = tenures.iter().rposition(|tenure| tenure.is_new_operator).unwrap_or(0);
-    let is_its = tenures[seated..].iter().any(|tenure| tenure.identity.signing_key == *key);
+    let is_its = tenures[seated..].iter().any(|tenure| gap::has_key(&tenure.identity, key));
     Ok(if is_its { Holding::Seat(seat) } else { Holding::Ended })
 }

@@ -6,10 +6,10 @@
 use super::file::{Elected, Payment, Roster};
 use anyhow::{bail, ensure};
 use lattice_ledger::Ledger;
-use lattice_protocol::{Change, HexBytes, StakeChange, ValidatorId};
+use lattice_protocol::{Change, HexBytes, Identity, StakeChange, ValidatorId};
 use std::collections::BTreeMap;
 
-/// What a signing key has been to the network.
+/// What a signing key or a link key has been to the network.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Holding {
     Never,
@@ -41,9 +41,13 @@ fn is_being_given(ledger: &Ledger, seat: ValidatorId) -> bool {
     coming(ledger).any(|it| it.gives_a_seat() && it.validator() == Some(seat))
 }
 
+pub fn has_key(identity: &Identity, key: &HexBytes<32>) -> bool {
+    [identity.signing_key, identity.link_key].contains(key)
+}
+
 fn after(holding: Holding, key: &HexBytes<32>, change: &Change) -> Holding {
     match change.new_identity() {
-        Some((seat, new)) if new.signing_key == *key => Holding::Seat(seat),
+        Some((seat, new)) if has_key(new, key) => Holding::Seat(seat),
         _ if change.unseats().map(Holding::Seat) == Some(holding) => Holding::Ended,
         _ => holding,
     }
@@ -63,8 +67,20 @@ impl Gap {
         entries.sort_by_key(|(_, elected)| elected.flaw.is_some());
         for (at, elected) in entries {
             let key = &elected.identity.signing_key;
-            let holding =
-                coming(ledger).fold(holding_of(key)?, |it, change| after(it, key, change));
+            let coming_of = |key| {
+                holding_of(key)
+                    .map(|now| coming(ledger).fold(now, |it, change| after(it, key, change)))
+            };
+            // A sitting operator whose signing key is garbled must not pass for a leaver.
+            let holding = match elected
+                .flaw
+                .as_ref()
+                .map(|_| coming_of(&elected.identity.link_key))
+                .transpose()?
+            {
+                Some(seated @ Holding::Seat(_)) => seated,
+                _ => coming_of(key)?,
+            };
             match (holding, &elected.flaw) {
                 (Holding::Seat(seat), _) if !stayers.contains_key(&seat) => _ = stayers.insert(seat, elected),
                 (_, Some(flaw)) => unfit.push(format!("validators[{at}]: {flaw}")),

@@ -310,6 +310,19 @@ fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
 }
 
 #[test]
+fn a_garbled_signing_key_costs_a_sitting_operator_no_seat() {
+    let (network, mut wanted) = (Network::new(6), roster([0, 2, 3, 4, 5]));
+    wanted.validators[4].identity.signing_key.0[0] ^= 1;
+    wanted.check(&Digest::default(), |_| false).unwrap();
+    let holding = |key: &HexBytes<32>| {
+        let has_it = |&seat: &u16| elected(seat).identity.each_key().contains(&&key.0[..]);
+        Ok((0..6).find(has_it).map_or(Holding::Never, Holding::Seat))
+    };
+    let gap = Gap::between((&network.ledger, &network.producers), &wanted, holding).unwrap();
+    assert_eq!(gap.vacatings, [lattice_protocol::Change::VacateSeat { validator: 1 }]);
+}
+
+#[test]
 fn a_wrong_roster_is_refused_with_its_cause() {
     let mut network = Network::new(4);
     network.follow(&roster(1..5), 200);
