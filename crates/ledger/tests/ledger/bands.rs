@@ -152,6 +152,24 @@ fn a_bare_quorum_of_twice_the_liars_gets_a_band_only_if_that_holds_more_than_can
     }
 }
 
+/// Of six, two are silent. The band that is centred on the median begins at 213 ms.
+#[test]
+fn a_bare_quorum_whose_readings_agree_off_their_median_gets_a_band() {
+    for least_ms in [171, 190, 211] {
+        let mut net = Net::new(6, 1, 2);
+        let block = net.submit();
+        let order = net.order(block);
+        net.log(&[report(order[0], block, valid(342)), report(order[1], block, timeout())]);
+        let readings = [(order[2], valid(least_ms)), (order[3], valid(300))];
+        read_each(&mut net, block, &readings);
+        net.wait(12);
+        let verdict = restate(&mut net, block, &readings);
+        // Three refutations are one too few for a slash.
+        let closed_s = (verdict.closed_us - verdict.logged_us) / SECOND;
+        assert_eq!((verdict.alarm, closed_s), (Some(Alarm::Inconclusive), 28));
+    }
+}
+
 #[test]
 fn half_of_all_fix_a_band_at_once_and_only_a_margin_lets_the_slowest_correct() {
     let mut net = Net::new(6, 1, 2);
