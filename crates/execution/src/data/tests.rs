@@ -15,6 +15,8 @@ enum Store {
     Distant(u64),
     InTurn(u64),
     SharingALine(u64),
+    /// It serves the first four slots, and hangs on the rest.
+    FallingSilent(u64),
     Hanging,
 }
 
@@ -28,14 +30,19 @@ struct Request {
 }
 
 impl Store {
+    fn hangs_on(self, block: BlockRef) -> bool {
+        matches!((self, block.slot), (Self::Hanging, _) | (Self::FallingSilent(_), 4..))
+    }
+
     fn serve_for_a_second(self, requests: &mut [Request]) {
         let (at_once, each_s) = match self {
-            Self::Distant(each_s) => (usize::MAX, each_s),
+            Self::Distant(each_s) | Self::FallingSilent(each_s) => (usize::MAX, each_s),
             Self::InTurn(each_s) => (1, each_s),
             Self::SharingALine(each_s) => (usize::MAX, each_s * requests.len() as u64),
             Self::Hanging => (0, 0),
         };
-        requests.iter_mut().take(at_once).for_each(|it| it.served += 1.000_001 / each_s as f64);
+        let served = requests.iter_mut().filter(|it| !self.hangs_on(it.block)).take(at_once);
+        served.for_each(|it| it.served += 1.000_001 / each_s as f64);
     }
 }
 
@@ -93,7 +100,7 @@ fn longest_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> Vec<Block>
                         stock.note_fetch(block, Err("cancelled".into()), 0);
                     }
                     Action::Pass(block) => {
-                        assert_eq!(store, Store::Hanging, "a good block is passed on at {now_s} s");
+                        assert!(store.hangs_on(block), "a good block is passed on at {now_s} s");
                         entries.push(unable(*id, block));
                     }
                     Action::Release(_) => stock.note_release(),
@@ -154,6 +161,18 @@ fn a_store_whose_requests_slow_each_other_delays_a_burst_and_loses_none_of_it() 
 #[should_panic(expected = "a good block is passed on")]
 fn known_issue_nor_does_one_that_needs_over_20_s_for_its_first_four() {
     after_a_burst_s(Store::SharingALine(7), 20);
+}
+
+/// The outage is taken for swamping, so the rest get their time anew, four at once.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_a_store_that_falls_silent_within_a_burst_makes_no_verdict_late() {
+    let wait_s = after_a_burst_s(Store::FallingSilent(3), 12);
+    assert!(
+        wait_s < 60,
+        "a rejection is late: {wait_s} s, against {} s if it hangs from the start",
+        after_a_burst_s(Store::Hanging, 12)
+    );
 }
 
 fn among_forty_shards_s(store: Store) -> u64 {

@@ -12,6 +12,8 @@ use lattice_planner::Planner;
 use lattice_protocol::{Block, Digest, Entry, HexBytes, LaneCount, ValidatorId};
 use std::{
     fs::{self, File},
+    future::pending,
+    io::{self, Write},
     path::{Path, PathBuf},
     process,
     sync::Mutex,
@@ -26,20 +28,54 @@ const SLOW: u8 = 1;
 const ABORTS: u8 = 2;
 const POISONS_A_LOCK: u8 = 3;
 const HANGS_ITS_RELEASE: u8 = 4;
+const MISSING: u8 = 5;
+/// Its download stays unfinished, and the source sweeps those away as it opens.
+const DOWNLOADS: u8 = 6;
+/// It waits for an abort. Fetched again, it takes a second, and notes whether it had company.
+const OUTLASTS_AN_ABORT: u8 = 7;
+/// Only the process that has fetched it knows of it.
+const LISTED_IN_MEMORY: u8 = 8;
+
+/// Counts across processes, by a file's length.
+fn tally(event: &str) -> io::Result<()> {
+    File::options().create(true).append(true).open(event)?.write_all(b".")
+}
 
 struct Fragile {
     index: Mutex<()>,
+    busy: tokio::sync::Mutex<()>,
     _lock: Option<File>,
 }
 
 impl DataSource for Fragile {
     async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
-        if block.salt.0[0] == SLOW {
-            tokio::time::sleep(Duration::from_secs(2)).await;
+        match block.salt.0[0] {
+            SLOW => tokio::time::sleep(Duration::from_secs(2)).await,
+            DOWNLOADS => {
+                tally("unfinished")?;
+                pending().await
+            }
+            OUTLASTS_AN_ABORT if !fs::exists("aborts")? => {
+                tally("waits")?;
+                pending().await
+            }
+            OUTLASTS_AN_ABORT => match self.busy.try_lock() {
+                Ok(_busy) => tokio::time::sleep(Duration::from_secs(1)).await,
+                Err(_) => tally("overlaps")?,
+            },
+            _ => {}
         }
         let _index = self.index.lock().unwrap();
         match block.salt.0[0] {
-            ABORTS => process::abort(),
+            ABORTS => {
+                tally("aborts")?;
+                process::abort()
+            }
+            MISSING => {
+                tally("misses")?;
+                Err("not found".into())
+            }
+            LISTED_IN_MEMORY => Ok(fs::write(block.salt.to_string(), process::id().to_string())?),
             POISONS_A_LOCK => {
                 fs::write("poisoned", "")?;
                 panic!("a malformed header")
@@ -49,7 +85,11 @@ impl DataSource for Fragile {
     }
 
     fn release(&self, salt: &Digest) -> Result<(), LocalError> {
-        fs::remove_file(salt.to_string())?;
+        let fetched_by = fs::read_to_string(salt.to_string())?;
+        if salt.0[0] != LISTED_IN_MEMORY || fetched_by == process::id().to_string() {
+            fs::remove_file(salt.to_string())?;
+        }
+        tally("releases")?;
         if salt.0[0] == HANGS_ITS_RELEASE {
             thread::sleep(Duration::MAX);
         }
@@ -82,7 +122,9 @@ impl Executor for Fragile {
     fn data_source() -> Result<Option<impl DataSource>, LocalError> {
         let lock = File::open("lock").ok();
         lock.iter().try_for_each(File::try_lock)?;
-        Ok(Some(Self { index: Mutex::default(), _lock: lock }))
+        _ = fs::rename("unfinished", "swept");
+        tally("openings")?;
+        Ok(Some(Self { index: Mutex::default(), busy: <_>::default(), _lock: lock }))
     }
 }
 
@@ -147,6 +189,27 @@ impl Validator {
         }
     }
 
+    fn count(&self, event: &str) -> u64 {
+        fs::metadata(self.store.join(event)).map_or(0, |it| it.len())
+    }
+
+    /// Until the source has been doubted, which the eighth failure brings about.
+    fn miss_a_block(&mut self, shard: u16) {
+        self.submit(&[block(shard, 0, MISSING)]);
+        self.until(|me| {
+            me.height(150, &[]);
+            me.count("misses") > 8
+        });
+    }
+
+    /// The third abort shows that the first fetch has failed in both its processes.
+    fn have_kept_apart(&mut self, shard: u16) {
+        let fatal = block(shard, 0, ABORTS);
+        self.submit(&[fatal]);
+        self.until(|me| me.count("aborts") > 2);
+        self.height(1, &[0, 1, 2, 3].map(|id| unable(id, fatal.reference())));
+    }
+
     fn submit(&mut self, blocks: &[Block]) {
         self.height(1, &Vec::from_iter(blocks.iter().map(|&block| Entry::Block(signed(block)))));
     }
@@ -206,4 +269,54 @@ pub fn a_release_that_hangs_is_ended_and_its_data_can_be_fetched_again() {
             me.until(|me| !me.store.join(block.salt.to_string()).exists());
         }
     }
+}
+
+/// Each fetch of a shard that is kept apart has the only process to itself, until its deadline.
+pub fn known_issue_a_silent_producer_holds_up_no_other_shard_of_a_locked_source() {
+    let (mut me, good) = (Validator::start(true), block(0, 0, SOUND));
+    me.have_kept_apart(1);
+    me.submit(&[block(1, 1, DOWNLOADS)]);
+    me.until(|me| me.count("unfinished") > 0);
+    me.submit(&[good]);
+    let (began, data) = (Instant::now(), me.store.join(good.salt.to_string()));
+    me.until(|_| data.exists() || began.elapsed() > Duration::from_secs(3));
+    assert!(data.exists(), "a sound shard waits for a silent one");
+}
+
+/// The second opinion opens the source beside fetches that are under way.
+pub fn known_issue_a_missing_block_costs_no_other_shard_its_download() {
+    let mut me = Validator::start(false);
+    me.submit(&[block(0, 0, DOWNLOADS)]);
+    me.until(|me| me.count("unfinished") > 0);
+    me.miss_a_block(1);
+    assert_eq!(me.count("swept"), 0, "a running download is swept away");
+}
+
+/// Every shard then waits for as long as the source takes to open.
+pub fn known_issue_a_missing_block_does_not_close_a_sound_locked_source() {
+    let mut me = Validator::start(true);
+    me.miss_a_block(1);
+    assert_eq!(me.count("openings"), 1, "a sound source is closed");
+}
+
+pub fn known_issue_a_locked_source_still_fetches_side_by_side_after_an_abort() {
+    let mut me = Validator::start(true);
+    let good = [0, 2].map(|shard| block(shard, 0, OUTLASTS_AN_ABORT));
+    me.submit(&good);
+    me.until(|me| me.count("waits") >= 2);
+    me.submit(&[block(1, 0, ABORTS)]);
+    me.assert_reads(&good);
+    assert!(me.count("overlaps") > 0, "good blocks are fetched one by one");
+}
+
+/// Its fetches go to processes of their own, and its releases to the shared one.
+pub fn known_issue_the_data_of_a_shard_that_is_kept_apart_is_deleted() {
+    let (mut me, good) = (Validator::start(false), block(1, 1, LISTED_IN_MEMORY));
+    me.have_kept_apart(1);
+    me.submit(&[good]);
+    me.assert_reads(&[good]);
+    me.height(1, &[0, 1, 2, 3].map(|id| read(id, good.reference(), valid(100))));
+    (0..25).for_each(|_| me.height(500, &[]));
+    me.until(|me| me.count("releases") > 0);
+    assert!(!me.store.join(good.salt.to_string()).exists(), "released data stays");
 }
