@@ -370,6 +370,7 @@ fn standing_motion<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use lattice_protocol::{Expiry, Genesis};
 
     fn moving(validator: ValidatorId, address: &str) -> Vec<Change> {
         vec![Change::Address { validator, address: address.into() }]
@@ -389,5 +390,57 @@ mod tests {
         let identity = Secret::test_newcomer(1, 0).identity();
         assert!(serves(vec![Change::Keys { validator: 0, identity: identity.clone() }]));
         assert!(!serves(vec![Change::Seat { validator: 0, identity, address: "b:1".into() }]));
+    }
+
+    impl Network {
+        /// Four seats in their first era, where these motions of seat 0 have passed. It has no node.
+        pub(in crate::changes) fn with_passed(
+            motions: impl FnOnce(&Rules) -> Vec<Vec<Change>>,
+        ) -> Self {
+            let rules =
+                Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+            let genesis = Genesis::for_test(1, rules.clone(), |seat| format!("host{seat}:7600"));
+            let motions = Vec::from_iter((0..).zip(motions(&rules)).map(|(serial, changes)| {
+                let motion = Motion { validator: 0, serial, changes };
+                MotionEntry { id: motion.id(), motion, stage: Stage::Passed { height: 64 } }
+            }));
+            let coming_rules = rules.after(motions.iter().flat_map(|it| &it.motion.changes));
+            let page = serde_json::json!({
+                "height": 1, "time_us": 0, "motions": motions, "coming_rules": coming_rules,
+                "next": 0, "total": motions.len(),
+            });
+            Self {
+                client: Client::new("http://127.0.0.1:0"),
+                succession: Succession::new(Committee::new(genesis).unwrap().into()),
+                pending: serde_json::from_str(&page.to_string()).unwrap(),
+                first_era: 0,
+            }
+        }
+    }
+
+    /// `propose --withdraw` says that it is too late only if it finds no motion to drop.
+    #[test]
+    #[should_panic(expected = "the withdrawal takes the roster's motion")]
+    fn known_issue_a_withdrawal_that_comes_too_late_leaves_the_rosters_motion() {
+        let cut = StakeChange { validator: 1, revision: 0, amount: -5 };
+        let mut network = Network::with_passed(|_| vec![vec![cut.into()]]);
+        assert!(network.open_motion_of(0, &[]).is_none());
+        let changes = vec![Change::RetireShard { shard: 0 }, Expiry { time_us: 1000 }.into()];
+        let (motion, (awaited, novices)) =
+            (Motion { validator: 0, serial: 1, changes }, <_>::default());
+        let stage = Stage::Open {
+            approvals: vec![0],
+            expires_us: 1000,
+            awaited,
+            novices,
+            vacates_after: None,
+            obstacle: None,
+            rotated: Vec::new(),
+        };
+        network.pending.motions.push(MotionEntry { id: motion.id(), motion, stage });
+        assert!(
+            network.open_motion_of(0, &[]).is_none(),
+            "the withdrawal takes the roster's motion"
+        );
     }
 }

@@ -151,3 +151,29 @@ impl Args {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use clap::{Args as _, FromArgMatches};
+    use lattice_protocol::{Rules, StakeChange};
+
+    /// The command's change of stake has revision 0, and is compared whole.
+    #[test]
+    #[should_panic(expected = "the repeated command fails")]
+    fn known_issue_a_repeated_command_finds_its_motion_though_that_stake_changed_before() {
+        let line = "propose --key v.key --stake 1=+7 --rule checkers=2".split(' ');
+        let matches = Args::augment_args(clap::Command::new("propose")).try_get_matches_from(line);
+        let args = Args::from_arg_matches(&matches.unwrap()).unwrap();
+        let is_found = |revision| {
+            let stake = |revision, amount| StakeChange { validator: 1, revision, amount }.into();
+            let network = Network::with_passed(|rules| {
+                let own = vec![stake(revision, 7), Change::Rules(Rules { checkers: 2, ..*rules })];
+                (0..revision).map(|earlier| vec![stake(earlier, 5)]).chain([own]).collect()
+            });
+            args.earlier_success(&network).is_some()
+        };
+        assert!(is_found(0));
+        assert!(is_found(1), "the repeated command fails");
+    }
+}

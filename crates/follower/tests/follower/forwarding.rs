@@ -144,3 +144,22 @@ async fn clients_share_the_question_how_far_the_log_is() {
     let most = 2 + began.elapsed().as_millis() as usize / 250;
     assert!(validator.conduct.lock().statuses <= most);
 }
+
+/// The copy that comes back round gets `catching-up`, and a refusal must be unanimous.
+#[tokio::test]
+#[should_panic(expected = "the refusal is lost: Some(CatchingUp)")]
+async fn known_issue_followers_of_each_other_pass_on_their_validator_s_refusal() {
+    let validator = Validator::with(&genesis(), &[]).await;
+    validator.conduct.lock().refuses = Some(ErrorCode::Refused);
+    let places = [listen().await, listen().await];
+    let mut others = places.each_ref().map(|(_, url)| url.clone()).into_iter().rev();
+    let pair = places.map(|place| {
+        let other = others.next().unwrap();
+        Running::at(place, &genesis(), &Arc::new(MemoryDisk::new()), &[&*validator.url, &*other])
+    });
+    let is_set =
+        |it: &Running| it.is_ready_with(0) && [0, 1].map(|nth| it.state(nth)) == [Current; 2];
+    validator.run_until(|| pair.iter().all(is_set)).await;
+    let code = pair[0].client.submit_block(&block(1, 1)).await.unwrap_err().code();
+    assert!(code == Some(ErrorCode::Refused), "the refusal is lost: {code:?}");
+}

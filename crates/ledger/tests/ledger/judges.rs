@@ -205,3 +205,37 @@ fn known_issue_a_replaced_key_loses_its_votes() {
     let open = net.ledger.open_block(block.shard, block.slot).unwrap();
     assert!(!open.vote(5).is_cast(), "the stolen key's vote stands");
 }
+
+/// A thief has keys 4 and 5 until the handover that gives seats 2 and 3 to liars. The replaced keys'
+/// plain reports stay, so the two eras' liars make a quorum.
+#[test]
+#[should_panic(expected = "honest validators are slashed")]
+fn known_issue_a_replaced_keys_reports_make_no_quorum_with_the_next_eras_liars() {
+    use crate::changes::keys;
+    let mut net = Net::new(6, 1, 1);
+    net.agree(0, &[keys(4, 4), keys(5, 5)]);
+    net.agree(1, &[seat(2, 2), seat(3, 3)]);
+    net.call_roll(48);
+    let (block, mut liars) = (net.submit(), [4, 5]);
+    // The honest first answer in the era's last height, which so fixes the band.
+    let verdict = (63..183).find_map(|height| {
+        let open = net.open(block);
+        let truth = |by| match open.band {
+            Some(band) => {
+                Some(report(by, block, band.restate(net.ledger.rules_of(open), valid(400))?))
+            }
+            None => Some(read(by, block, valid(400))),
+        };
+        let honest = (0..6).filter(|id| height >= 64 && !liars.contains(id)).filter_map(truth);
+        let entries = Vec::from_iter(honest.chain(liars.map(|by| report(by, block, timeout()))));
+        let verdict = net.after(SECOND / 2, &entries).verdicts.pop();
+        net.ledger.govern(height, &[]);
+        if net.ledger.handover().is_some() {
+            liars = [2, 3];
+        }
+        verdict
+    });
+    let Verdict { decision, slashed, .. } = verdict.expect("a verdict within the minute");
+    assert!(slashed.iter().all(|&id| id > 1), "honest validators are slashed: {slashed:?}");
+    assert_eq!(decision, Decision::Accept);
+}
