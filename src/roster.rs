@@ -152,6 +152,6 @@ fn holding(succession: &StoredSuccession, key: &HexBytes<32>) -> anyhow::Result<
     let handovers = succession.new_keys(seat, usize::MAX)?;
     let tenures = Tenure::all(succession.first().genesis(), seat, &handovers);
     let seated = tenures.iter().rposition(|tenure| tenure.is_new_operator).unwrap_or(0);
-    let is_its = tenures[seated..].iter().any(|tenure| gap::has_key(&tenure.identity, key));
+    let is_its = tenures[seated..].iter().any(|tenure| gap::has_key(tenure.identity, key));
     Ok(if is_its { Holding::Seat(seat) } else { Holding::Ended })
 }
