@@ -2,6 +2,7 @@
 
 use crate::files;
 use anyhow::Context;
+use rustix::fs::{Mode, OFlags};
 use std::{
     collections::BTreeSet,
     fs,
@@ -20,6 +21,9 @@ pub fn for_the_node<T>(
         return command();
     };
     let before = files_of(data, record);
+    // A new file often gets the number of one that was just deleted, unless that is still open.
+    let open = |(file, _): &(PathBuf, u64)| rustix::fs::open(file, OFlags::PATH, Mode::empty());
+    let _open = Vec::from_iter(before.iter().map(open));
     let outcome = command();
     for (file, _) in files_of(data, record).difference(&before) {
         lchown(file, Some(home.uid()), Some(home.gid()))
