@@ -62,7 +62,7 @@ smaller burst, and for exactly a fifth of that run.
 
 A speed that comes and goes inside one slice, 20 ms on a whole core, is seen by no probe, and only the bound above holds.
 
-## Open: a slow spell between two fast probes loses good blocks
+## What it caused: a slow spell between two fast probes loses good blocks
 
 A tester (a model that wrote none of the code) throttled four machines fivefold for 250 ms of every 400, at a share of 0.1. Up to 8 of 24 good
 blocks were rejected, and none on 0.5.0. A slice is sized in units, so it can stretch over a whole slow spell. Both of its probes are then fast, its
@@ -85,4 +85,4 @@ and once without.
 
 The error goes both ways: at a period of 350 ms, and without the attempt, the shortest reading of a 4 s block was 1,846 ms.
 
-`known_issue_a_slow_spell_between_two_fast_probes…` is expected to fail.
+[Speeds that flicker](speeds-that-flicker.md) has the fix.

@@ -11,13 +11,15 @@ const STEPS: usize = 8;
 const MOST_READINGS: usize = 5_000_000;
 
 /// The CPU clocks stand still while their owner is paused or waits for a core.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Clock {
     Thread,
     /// For a process that does nothing else. It also counts the threads that an executor starts.
     Process,
     /// For a producer, who has no stake to lose by a wrong reading.
     Wall,
+    /// For a machine that runs in virtual time.
+    Virtual(fn() -> Duration),
 }
 
 impl Clock {
@@ -26,6 +28,7 @@ impl Clock {
             Self::Thread => ClockId::ThreadCPUTime,
             Self::Process => ClockId::ProcessCPUTime,
             Self::Wall => ClockId::Monotonic,
+            Self::Virtual(now) => return now(),
         };
         clock_gettime(id).try_into().expect("these clocks are not negative")
     }

@@ -1,7 +1,12 @@
-//! The two filters that take interrupts out of a run's time. Interrupts are charged to whichever
+//! The filters that take interrupts out of a run's time. Interrupts are charged to whichever
 //! thread they hit, so work that ran slower than the rest of its run was disturbed.
 
 use std::time::Duration;
+
+/// An overlong block is 4/3 of `overrun`, so a discount of a quarter would let it reach that.
+pub(crate) const MOST_DISCOUNTED: f64 = 0.2;
+/// A burst of interrupts can fall across so many of a probe's chunks.
+const CHUNKS_A_BURST: usize = 2;
 
 /// Some work, in steps of equal cost, and its time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +42,17 @@ fn capped(stretches: &mut [Stretch], part: u64) -> Duration {
 pub(crate) fn without_noise(chunks: &mut [Stretch]) -> (Duration, Duration) {
     let time = capped(chunks, 4);
     (time, capped(chunks, 2).saturating_sub(time))
+}
+
+/// The time of a probe's equal chunks, in their order. What slows many of them slows a block's work
+/// too, so the probe gets no greater discount than that does, but for its warming up and one burst.
+pub(crate) fn probe_time(chunks: &[Stretch]) -> Duration {
+    let mut sorted = chunks.to_vec();
+    let (calm, count) = (without_noise(&mut sorted).0, chunks.len() as u32);
+    let longest = sorted[chunks.len() - 1 - CHUNKS_A_BURST].time;
+    let least = chunks.iter().map(|chunk| chunk.time.min(longest).mul_f64(1.0 - MOST_DISCOUNTED));
+    let warm = Vec::from_iter(least.skip_while(|&time| time * count > calm));
+    calm.max((warm.iter().sum::<Duration>() * count).checked_div(warm.len() as u32).unwrap_or(calm))
 }
 
 /// Takes each slice's whole time and its calm stretch. Returns the part of their time that is left
@@ -76,6 +92,17 @@ mod tests {
         let chunks = |slow| (0..16).map(move |i| stretch((1, if i < slow { 900 } else { 10 })));
         assert_eq!(without_noise(&mut chunks(7).collect::<Vec<_>>()), (us(160), us(0)));
         assert_eq!(without_noise(&mut chunks(8).collect::<Vec<_>>()), (us(160), us(8 * 890)));
+    }
+
+    #[test]
+    fn a_probe_is_slow_if_many_of_its_chunks_are_but_not_for_a_cold_start_or_a_burst() {
+        let probe_us = |is_slow: fn(usize) -> bool| {
+            let chunk = |at| stretch((1, if is_slow(at) { 50 } else { 10 }));
+            probe_time(&std::array::from_fn::<_, 16, _>(chunk)).as_micros()
+        };
+        assert_eq!(probe_us(|at| at % 2 == 1), 384);
+        assert_eq!(probe_us(|at| at < 8), 160);
+        assert_eq!(probe_us(|at| at == 7 || at == 8), 160);
     }
 
     #[test]

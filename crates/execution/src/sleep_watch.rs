@@ -88,7 +88,7 @@ fn watch(watched: &Weak<Mutex<Calls>>, clock: Clock) {
             continue;
         };
         let threads = match clock {
-            Clock::Thread => vec![caller],
+            Clock::Thread | Clock::Virtual(_) => vec![caller],
             Clock::Process | Clock::Wall => {
                 procfs::threads(process).into_iter().flatten().filter(|&it| it != me).collect()
             }

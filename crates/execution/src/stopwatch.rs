@@ -2,8 +2,9 @@
 
 use crate::{
     Clock, CpuShare, Executor, LocalError, Loss, Meter, RunState, Slice, Steps,
-    noise::{Stretch, without_noise},
+    noise::{Stretch, probe_time, without_noise},
     sleep_watch::SleepWatch,
+    timesheet::BURST,
 };
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{
@@ -15,9 +16,12 @@ use std::{
 /// Work is timed in batches of this many equal chunks. A probe is one batch.
 pub const CHUNKS: usize = 16;
 /// The most CPU between two looks at the agenda.
-const LONGEST_SLICE: Duration = Duration::from_millis(20);
+pub(crate) const LONGEST_SLICE: Duration = Duration::from_millis(20);
 /// The same for sleep.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+/// Slices take these parts of the longest in turn. Equal ones fall into step with a throttle, and
+/// then every probe meets the same speed.
+const SLICE_PARTS: [f64; 5] = [1.0, 0.7, 0.9, 0.55, 0.8];
 /// A run has at least this many slices, since a burst of interrupts can slow a whole one.
 const FEWEST_SLICES: u64 = 4;
 /// But no shorter ones than this, in which the clock's own cost would count.
@@ -42,7 +46,7 @@ pub(crate) fn time_chunks(clock: Clock, calls: usize, mut work: impl FnMut()) ->
         let start = std::mem::replace(&mut before, clock.now());
         *chunk = Stretch { steps: 1, time: before - start };
     }
-    without_noise(&mut chunks[..calls]).0 * CHUNKS as u32 / calls as u32
+    probe_time(&chunks[..calls]) * CHUNKS as u32 / calls as u32
 }
 
 /// An invalid block's result differs from the one that it claims, whichever that is.
@@ -76,6 +80,7 @@ pub struct TimedRun<R> {
     is_loaded: bool,
     has_short_calls: bool,
     batch: Batch,
+    slices: usize,
 }
 
 impl<R> TimedRun<R> {
@@ -190,7 +195,7 @@ impl<E: Executor> Stopwatch<E> {
         if E::EVEN_UNITS { timed.units_done } else { self.executor.fuel(timed.run()).unwrap_or(0) }
     }
 
-    /// Runs up to `units` in chunks. It stops early when they are far costlier than the last ones.
+    /// Runs up to `units` in chunks. It stops early when they are costlier than the last ones.
     fn chunks(
         &mut self,
         timed: &mut TimedRun<E::Run>,
@@ -200,9 +205,15 @@ impl<E: Executor> Stopwatch<E> {
         let chunk = units.div_ceil(CHUNKS as u64).min(self.call_limit(timed));
         let end = timed.units_done + units;
         let mut chunks = Vec::with_capacity(CHUNKS);
+        // A slice that outlasts a slow spell would hide it from the probes. But a burst of
+        // interrupts must leave enough chunks to show that it was one.
+        let longest = match E::EVEN_UNITS {
+            true => budget + BURST,
+            false => budget + BURST.min(budget),
+        };
         let start = self.clock.now();
         let mut before = start;
-        while timed.units_done < end && (E::EVEN_UNITS || before - start <= 2 * budget) {
+        while timed.units_done < end && before - start <= longest {
             let (units, steps_before) = (chunk.min(end - timed.units_done), self.steps(timed));
             self.executor.advance(timed.run(), units)?;
             timed.units_done += units;
@@ -245,7 +256,8 @@ impl<E: Executor> Stopwatch<E> {
                 self.batch = timed.batch;
             }
         }
-        let steps = Steps { count, time_us: self.lane_us(time), calm_us: self.lane_us(calm) };
+        let (time_us, calm_us) = (self.lane_us(time), self.lane_us(calm));
+        let steps = Steps { count, time_us, calm_us, are_even: E::EVEN_UNITS };
         Ok((time, (count > 0).then_some(steps)))
     }
 
@@ -318,11 +330,14 @@ impl<E: Executor> Meter for Stopwatch<E> {
             is_loaded: false,
             has_short_calls: false,
             batch: self.batch,
+            slices: 0,
         })
     }
 
     fn run(&mut self, timed: &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
-        let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(LONGEST_SLICE);
+        let longest = LONGEST_SLICE.mul_f64(SLICE_PARTS[timed.slices % SLICE_PARTS.len()]);
+        timed.slices += 1;
+        let budget = self.share.cpu_time(Duration::from_micros(budget_us)).min(longest);
         let (slice, asleep) = self.watch(|stopwatch| stopwatch.work(timed, budget))?;
         Ok(Slice { asleep_us: self.lane_us(std::mem::take(&mut timed.asleep) + asleep), ..slice })
     }

@@ -5,14 +5,12 @@
 
 use crate::{
     CpuShare, Slice,
-    noise::{Stretch, calm_share},
+    noise::{MOST_DISCOUNTED, Stretch, calm_share},
 };
 use std::time::Duration;
 
 /// Two probes or paces that differ by more show a change of speed.
 const CHANGE: f64 = 1.25;
-/// An overlong block is 4/3 of `overrun`, so a discount of a quarter would let it reach that.
-const MOST_DISCOUNTED: f64 = 0.2;
 /// The CPU that a burst of interrupts takes. So much may be discounted from any run.
 pub(crate) const BURST: Duration = Duration::from_millis(3);
 /// A shorter slice's pace is not worth a probe. A run begins with several.
@@ -58,8 +56,11 @@ impl Entry {
         self.pace.filter(|_| self.is_steady() && self.slice.time_us >= TELLING_SLICE_US)
     }
 
+    /// Even units show a slow spell between the probes, which is then left out.
     fn probe_for_each_pace(&self) -> Option<f64> {
-        Some(self.probe_ns() / self.known_pace()?)
+        let even = self.slice.steps.filter(|steps| steps.are_even && steps.calm_us > 0);
+        let slowed = even.map(|steps| steps.time_us as f64 / steps.calm_us as f64);
+        Some(self.probe_ns() / self.known_pace()? * slowed.filter(|&it| it > CHANGE).unwrap_or(1.0))
     }
 
     /// Its probes bound its speed. If they differ, only its pace can tell when the change came.
@@ -150,8 +151,15 @@ impl Timesheet {
         };
         // What a probe explains is no noise, and neither is what only the probes' own scatter shows.
         let calm = calm_share_if(&|_| 1.0).max(calm_share_if(&|probe_ns| slowest_ns / probe_ns));
-        let length: f64 = compared.map(|(steps, probe_ns)| steps.time_us as f64 / probe_ns).sum();
+        let length: f64 =
+            compared.clone().map(|(steps, probe_ns)| steps.time_us as f64 / probe_ns).sum();
+        // Even units that were slow between two fast probes may have met any speed that the run has shown.
+        let shown_ns = self.entries.iter().flat_map(|entry| entry.probes_ns).fold(1.0, f64::max);
+        let least = compared.map(|(steps, probe_ns)| {
+            steps.time_us as f64 / if steps.are_even { shown_ns } else { probe_ns }
+        });
+        let most = length - least.sum::<f64>() * (1.0 - MOST_DISCOUNTED);
         let burst = self.share.lane_time(BURST).as_micros() as f64 / slowest_ns;
-        (length * (1.0 - calm)).min(burst.max(length * MOST_DISCOUNTED))
+        (length * (1.0 - calm)).min(burst.max(most))
     }
 }

@@ -204,7 +204,7 @@ impl Meter for Scripted {
         Ok(Slice {
             time_us,
             asleep_us: script.sleeps_us.pop().unwrap_or(0),
-            steps: Some(Steps { count: units, time_us, calm_us: time_us }),
+            steps: Some(Steps { count: units, time_us, calm_us: time_us, are_even: true }),
             units_done: run.units_done,
             result: ended.then_some(run.result),
         })

@@ -2,8 +2,8 @@
 
 use crate::bench::{Bench, SECOND, duty};
 use lattice_execution::{
-    CHUNKS, CpuShare, Executor, Lane, LocalError, Meter, Output, Place, Runner, Slice, Steps,
-    Stopwatch, thread_cpu_time,
+    CHUNKS, Clock, CpuShare, Executor, Lane, LocalError, Meter, Output, Place, Runner, Slice,
+    Steps, Stopwatch, thread_cpu_time,
 };
 use lattice_planner::{Agenda, DutyKind};
 use lattice_protocol::{Block, Finding, HexBytes, Rules};
@@ -21,7 +21,7 @@ fn estimate_us(meter: impl Meter, true_us: u64) -> u64 {
     lane.observe(Agenda { duties, now_us: 60 * SECOND, ..Agenda::default() });
     loop {
         if let Some(Output::Reading(_, reading)) = lane.turn().expect("an answer").output {
-            assert_eq!(reading.finding, Finding::Valid);
+            assert_eq!(reading.finding, Finding::Valid, "misread");
             return reading.estimate_us();
         }
     }
@@ -166,7 +166,12 @@ impl Meter for Fickle {
         self.seen.spent_us.update(|spent_us| spent_us + time_us);
         let count = (*done - before) as f64 * self.mispricing.powf(self.rng.random());
         let time_us = time_us as u64;
-        let steps = Steps { count: count as u64, time_us, calm_us: time_us };
+        let steps = Steps {
+            count: count as u64,
+            time_us,
+            calm_us: time_us,
+            are_even: self.mispricing == 1.0,
+        };
         Ok(Slice {
             time_us,
             steps: self.has_fuel.then_some(steps),
@@ -200,78 +205,102 @@ fn no_reading_is_below_the_time_spent_at_the_slowest_probe_less_the_bound_for_no
     }
 }
 
-/// A machine in virtual time that is five times slower for the first part of each period. Like the
-/// stopwatch's, its slices are sized in units, so one can stretch over a whole slow spell.
-struct Spells {
-    now_us: u64,
-    period_us: u64,
-    /// That of the latest slice's median chunk, which sizes the next slice.
-    slowness: u64,
+thread_local! {
+    static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-impl Spells {
-    const SLOW_US: u64 = 250_000;
-    const SLICE_US: u64 = 200_000;
-    const PROBE_UNITS: u64 = 10_000;
+/// A machine in virtual time that is five times slower for the first part of each period.
+#[derive(Clone, Copy, Debug)]
+struct Flickering<const EVEN: bool> {
+    share: f64,
+    slow: Duration,
+    period: Duration,
+}
 
-    /// Returns the time that it took.
-    fn work(&mut self, units: u64) -> u64 {
-        let start_us = self.now_us;
-        for done in (0..units).step_by(100) {
-            let slowness = if self.now_us % self.period_us < Self::SLOW_US { 5 } else { 1 };
-            self.now_us += (units - done).min(100) * slowness;
+impl<const EVEN: bool> Flickering<EVEN> {
+    fn new(share: f64, slow_ms: f64, period_ms: f64) -> Self {
+        let [slow, period] = [slow_ms, period_ms].map(|ms| Duration::from_secs_f64(ms / 1000.0));
+        Self { share, slow, period }
+    }
+
+    fn work(&self, mut left: Duration) {
+        while !left.is_zero() {
+            let at = Duration::from_nanos((NOW.get().as_nanos() % self.period.as_nanos()) as u64);
+            let (slowness, end) = if at < self.slow { (5, self.slow) } else { (1, self.period) };
+            let done = left.min((end - at) / slowness + Duration::from_nanos(1));
+            NOW.set(NOW.get() + done * slowness);
+            left -= done;
         }
-        self.now_us - start_us
     }
 
-    /// Of runs that begin all over the period.
-    fn readings_us(period_us: u64, true_us: u64) -> Vec<u64> {
-        let starts = (0..period_us).step_by(10_000);
-        starts.map(|now_us| estimate_us(Self { now_us, period_us, slowness: 1 }, true_us)).collect()
+    /// Runs begin at so many moments of the period.
+    fn assert_reads_rightly(self, starts: u32) {
+        for start in 0..starts {
+            let read_us = |true_us| {
+                NOW.set(self.period * start / starts);
+                let share = CpuShare::new(self.share).unwrap();
+                estimate_us(Stopwatch::on(Clock::Virtual(|| NOW.get()), self, share), true_us)
+            };
+            let (good_us, overlong_us) = (read_us(GOOD_US), read_us(OVERLONG_US));
+            assert!(
+                good_us <= 1_400_000 && overlong_us > 3 * SECOND,
+                "misread as {good_us} and {overlong_us} from start {start} on {self:?}"
+            );
+        }
     }
 }
 
-impl Meter for Spells {
-    /// Its units, and those that are done.
-    type Run = (u64, u64);
+impl<const EVEN: bool> Executor for Flickering<EVEN> {
+    type Run = ();
+    const EVEN_UNITS: bool = EVEN;
 
-    fn probe(&mut self) -> u32 {
-        (PROBE_NS * self.work(Self::PROBE_UNITS) as f64 / Self::PROBE_UNITS as f64) as u32
+    fn begin(&mut self, _: &Block) -> Result<(), LocalError> {
+        Ok(())
     }
 
-    fn share(&self) -> CpuShare {
-        CpuShare::new(0.1).unwrap()
+    fn advance(&mut self, (): &mut (), units: u64) -> Result<(), LocalError> {
+        self.work(Duration::from_micros(units).mul_f64(self.share));
+        Ok(())
     }
 
-    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        Ok((block.units, 0))
+    fn result(&mut self, (): &()) -> HexBytes<32> {
+        HexBytes([0; 32])
     }
 
-    fn run(&mut self, (all, done): &mut Self::Run, budget_us: u64) -> Result<Slice, LocalError> {
-        let count = (*all - *done).min(budget_us.min(Self::SLICE_US) / self.slowness);
-        let mut chunks_us = [(); CHUNKS].map(|()| self.work(count.div_ceil(CHUNKS as u64)));
-        chunks_us.sort_unstable();
-        let (time_us, calm_us) = (chunks_us.iter().sum(), chunks_us[CHUNKS / 4] * CHUNKS as u64);
-        *done += count;
-        self.slowness = chunks_us[CHUNKS / 2] / count.div_ceil(CHUNKS as u64);
-        Ok(Slice {
-            time_us,
-            steps: Some(Steps { count, time_us, calm_us: calm_us.min(time_us) }),
-            units_done: *done,
-            result: (done == all).then_some(HexBytes([0; 32])),
-            ..Slice::default()
-        })
+    fn probe(&mut self) {
+        self.work(Duration::from_nanos(PROBE_NS as u64 / CHUNKS as u64));
     }
 }
 
 #[test]
-#[should_panic(expected = "a good block reads")]
-fn known_issue_a_slow_spell_between_two_fast_probes_turns_no_reading_against_a_good_block() {
-    for period_us in [350_000, 380_000, 400_000, 450_000] {
-        let readings_us = Spells::readings_us(period_us, GOOD_US);
-        assert!(
-            readings_us.iter().all(|&us| us <= 1_400_000),
-            "a good block reads {readings_us:?}"
-        );
+fn a_slow_spell_between_two_fast_probes_turns_no_reading() {
+    for period_ms in [35.0, 38.0, 40.0, 45.0] {
+        Flickering::<true>::new(0.1, 25.0, period_ms).assert_reads_rightly(period_ms as u32);
+        Flickering::<true>::new(1.0, 25.0, period_ms).assert_reads_rightly(5);
+    }
+}
+
+#[test]
+fn nor_does_it_without_even_units() {
+    for period_ms in [35.0, 38.0, 40.0, 45.0] {
+        Flickering::<false>::new(0.1, 25.0, period_ms).assert_reads_rightly(period_ms as u32);
+        Flickering::<false>::new(1.0, 25.0, period_ms).assert_reads_rightly(5);
+    }
+}
+
+#[test]
+fn nor_do_spells_that_are_shorter_than_a_probe() {
+    for slow_ms in [0.1, 0.3, 0.5, 0.6] {
+        Flickering::<true>::new(1.0, slow_ms, 0.7).assert_reads_rightly(3);
+        Flickering::<false>::new(1.0, slow_ms, 0.7).assert_reads_rightly(3);
+    }
+}
+
+#[test]
+#[should_panic(expected = "misread")]
+fn known_issue_spells_of_a_few_probes_turn_no_reading() {
+    for period_ms in 3..20 {
+        let period_ms = f64::from(period_ms);
+        Flickering::<false>::new(0.1, period_ms * 0.7, period_ms).assert_reads_rightly(20);
     }
 }
