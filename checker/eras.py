@@ -130,6 +130,8 @@ class Tenure:
     """As in `Operator`."""
     after_us: float
     until_us: float = inf
+    votes_from: int = 0
+    """The era from which the seat's votes stand. Before protocol 6 they outlasted a new key."""
 
 
 class Eras:
@@ -150,7 +152,9 @@ class Eras:
                     last.until_us = min(last.until_us, now_us)
                 if identity:
                     operator = (earlier[-1].operator if earlier else 0) + (kind in NEW_OPERATOR)
-                    earlier.append(Tenure(era, operator, now_us))
+                    is_kept = kind == "keys" and formats.header_version(handover["header"]) < 6
+                    votes_from = earlier[-1].votes_from if is_kept and earlier else era
+                    earlier.append(Tenure(era, operator, now_us, votes_from=votes_from))
 
     def has_changed_keys(self, seat: int) -> bool:
         return self.tenures.get(seat) != [Tenure(0, 0, -inf)]
@@ -216,6 +220,8 @@ class Eras:
         return any(tenure.until_us >= verdict["closed_us"] for tenure in tenures)
 
     def operator_after(self, height: int, validator: int) -> int:
+        return max((tenure.operator for tenure in self.begun_by(height, validator)), default=0)
+
+    def begun_by(self, height: int, validator: int) -> list[Tenure]:
         era = sum(handover["header"]["height"] <= height for handover in self.handovers)
-        begun = (tenure for tenure in self.tenures.get(validator, []) if tenure.era <= era)
-        return max((tenure.operator for tenure in begun), default=0)
+        return [tenure for tenure in self.tenures.get(validator, []) if tenure.era <= era]

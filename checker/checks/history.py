@@ -99,10 +99,10 @@ class History:
             known.setdefault(formats.place(post.body["message"]), own)
         return known
 
-    def voter(self, reading: Json) -> Operator:
-        """A seat that changes hands loses its votes, and its newcomer casts its own."""
-        seat = reading["validator"]
-        return seat, self.eras.operator_after(reading["height"] - 1, seat)
+    def voter(self, reading: Json) -> tuple[int, int]:
+        """Its seat and `Tenure.votes_from`. A retired key's votes are cast anew by the next."""
+        begun = self.eras.begun_by(reading["height"] - 1, reading["validator"])
+        return reading["validator"], max((tenure.votes_from for tenure in begun), default=0)
 
     def disputes(self) -> list[Json]:
         return [verdict for verdict in self.verdicts.values() if verdict["disputed"]]

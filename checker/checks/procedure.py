@@ -9,7 +9,6 @@ from checker.checks.answers import Truths
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.rule import first_reports, is_objection
-from checker.eras import Operator
 from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
@@ -42,11 +41,11 @@ def check(history: History, findings: Findings) -> None:
 
 
 def _standing(history: History, verdict: Json, readings: list[Json]) -> list[Json]:
-    """Those whose authors still held their seats at the verdict."""
+    """Those whose keys still held their seats at the verdict."""
 
-    def holder(seat: int) -> Operator:
+    def holder(seat: int) -> tuple[int, int]:
         tenures = history.eras.tenures_during(verdict, seat)
-        return seat, max((tenure.operator for tenure in tenures), default=0)
+        return seat, max((tenure.votes_from for tenure in tenures), default=0)
 
     return [each for each in readings if history.voter(each) == holder(each["validator"])]
 

@@ -5,7 +5,8 @@ use crate::{
     plan::{Plan, Reform},
 };
 use lattice_protocol::{
-    Anchor, Committee, Digest, Entry, Genesis, GenesisError, Rules, Secret, Signed, ValidatorId,
+    Anchor, BlockReading, Committee, Digest, Entry, Genesis, GenesisError, Rules, Secret, Signed,
+    ValidatorId,
 };
 use lattice_testnet::sim::MEDIAN_PROBE_NS;
 use std::sync::Arc;
@@ -122,9 +123,19 @@ impl Keys {
 
     pub fn holder(&self, committee: &Committee, seat: ValidatorId) -> Secret {
         let key = committee.member(seat).expect("it is occupied").identity.signing_key;
-        let mut all =
-            [self.secret(seat).clone(), self.newcomer(seat)].into_iter().chain(self.keyring(seat));
+        let mut all = self.secrets_of(seat);
         all.find(|secret| secret.signing_key() == key).expect("reforms bring in no other key")
+    }
+
+    fn secrets_of(&self, seat: ValidatorId) -> impl Iterator<Item = Secret> {
+        [self.secret(seat).clone(), self.newcomer(seat)].into_iter().chain(self.keyring(seat))
+    }
+
+    /// Which of its seat's keys has signed it.
+    pub fn signer_of(&self, read: &Signed<BlockReading>) -> usize {
+        let mut all = self.secrets_of(read.message.validator);
+        let has_signed = |secret: Secret| secret.sign(self.network(), read.message) == *read;
+        all.position(has_signed).expect("an honest node signs with a key of its seat")
     }
 
     /// A producer signs with its new key for a node that asks for it.

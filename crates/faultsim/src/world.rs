@@ -471,7 +471,12 @@ impl<'a> World<'a> {
             let shuns_rival =
                 matches!(deed, Deed::Shunned(peer, _) if branch(peer.into()) != branch(index));
             if !(self.history.is_contested && shuns_rival) {
-                self.conduct.note((plan, &self.load, &self.history.eras), index, deed, now)?;
+                self.conduct.note(
+                    (plan, &self.load, &self.keys, &self.history.eras),
+                    index,
+                    deed,
+                    now,
+                )?;
             }
         }
         if let Some(aftermath) = step.crashed {

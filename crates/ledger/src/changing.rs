@@ -52,24 +52,25 @@ impl Ledger {
         self.rules = self.rules.after(changes);
         self.roster.make_room(&self.seats);
         self.ratios.make_room(&self.seats);
+        changes.iter().filter_map(Change::retires_keys).for_each(|seat| self.drop_votes(seat));
         changes.iter().for_each(|change| self.enact(change));
         if self.seats != former {
             self.orders.refit_lists(&former, &self.seats);
             Arc::make_mut(&mut self.governance).recount((&self.rules, &self.seats), height);
         }
-        let given = changes.iter().filter(|change| change.gives_a_seat());
-        self.hand_over_blocks(&Vec::from_iter(given.filter_map(Change::validator)));
+        let new_keys = changes.iter().filter_map(Change::new_identity);
+        self.hand_over_blocks(&Vec::from_iter(new_keys.map(|(seat, _)| seat)));
     }
 
     /// The operator's machine is gone. What it has staked still counts.
     fn unseat(&mut self, validator: ValidatorId) {
-        self.drop_votes(validator);
         self.ratios.forget(validator);
         self.roster.unseat(validator);
         Arc::make_mut(&mut self.offences).forget(validator);
     }
 
-    /// Keys and addresses are the committee's business.
+    /// Keys and addresses are the committee's business. An operator's record outlasts its keys, or a
+    /// liar could rotate out of it.
     fn enact(&mut self, change: &Change) {
         match *change {
             Change::Seat { validator, .. } | Change::AddSeat { validator, .. } => {
@@ -86,7 +87,8 @@ impl Ledger {
             Change::Extension(_) => {
                 change.stake().into_iter().for_each(|it| self.roster.restake(it))
             }
-            Change::Keys { .. } | Change::Address { .. } | Change::Rules(_) => {}
+            Change::Keys { validator, .. } => self.roster.get_mut(validator).keyed_us = self.now_us,
+            Change::Address { .. } | Change::Rules(_) => {}
         }
     }
 

@@ -172,7 +172,7 @@ pub(crate) struct Governance {
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
     pub payments: Payments,
     pub roll_call: RollCall,
-    /// G6: a handover that sends operators away is next, or has been put off.
+    /// G6: a handover that retires keys is next, or has been put off.
     pub are_leavers_due: bool,
     /// The motions that vacate seats and passed in the last height, as they were before that.
     pub vacating: Vec<OpenMotion>,
@@ -341,19 +341,19 @@ impl Governance {
         }
     }
 
-    /// G6, G12: whether a handover would have to wait for a further report by this operator.
+    /// G6, G12: whether a handover would have to wait for a further report by this seat's key.
     pub fn is_leaving(&self, validator: ValidatorId) -> bool {
         self.motion_vacating(validator).is_some()
             || (self.are_leavers_due
-                && self.coming_changes().any(|it| it.unseats() == Some(validator)))
+                && self.coming_changes().any(|it| it.retires_keys() == Some(validator)))
     }
 
-    /// The id of an approved motion that vacates seats, and sends this one's operator away.
+    /// The id of an approved motion that vacates seats, and retires this one's keys.
     fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
         let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
-        let unseats_it = |change: &Change| change.unseats() == Some(validator);
+        let retires_it = |change: &Change| change.retires_keys() == Some(validator);
         approved
-            .find(|it| it.motion.vacates() && it.motion.changes.iter().any(unseats_it))
+            .find(|it| it.motion.vacates() && it.motion.changes.iter().any(retires_it))
             .map(|it| it.id)
     }
 
@@ -467,7 +467,10 @@ impl Governance {
         (author.next_serial, author.last_motion) = (author.next_serial.wrapping_add(1), id);
         if motion.is_own() {
             author.rested_us = author.rested_us.max(now_us) + OWN_MOTION_EVERY_US;
-            return self.schedule(after_notice(&motion, height), motion, present);
+            // Liars who joined a handover that waits could each put it off again.
+            let waiting = self.scheduled.first().filter(|_| self.are_leavers_due);
+            let soonest = waiting.map_or(0, |first| first.height + SNAPSHOT_HEIGHTS);
+            return self.schedule(after_notice(&motion, height).max(soonest), motion, present);
         }
         self.open.retain(|_, open| Some(open.id) != replaced);
         if !motion.changes.is_empty() {
@@ -518,10 +521,14 @@ impl Governance {
     }
 
     /// Whether the motions that are due after this height would be the same if `motion` went before them.
+    /// A thief that has put off its own removal must not get a smaller set meanwhile.
     pub fn may_overtake(&self, motion: &Motion, height: u64) -> bool {
         let is_named = |seat| motion.changes.iter().any(|it| it.validator() == Some(seat));
         let mut later = self.scheduled.iter().filter(|passed| passed.height > height);
-        later.all(|passed| passed.motion.is_own() && !is_named(passed.motion.validator))
+        let is_put_off =
+            self.are_leavers_due && self.scheduled.first().is_some_and(|it| it.height > height);
+        !is_put_off
+            && later.all(|passed| passed.motion.is_own() && !is_named(passed.motion.validator))
     }
 
     pub fn pass(&mut self, place: Place, present: Present, soonest: u64) {
@@ -541,6 +548,11 @@ impl Governance {
         for passed in self.scheduled.iter_mut().filter(|passed| passed.height <= height) {
             passed.height += SNAPSHOT_HEIGHTS;
         }
+    }
+
+    /// G6. Later handovers move too, so that the next gains no leavers to wait for.
+    pub fn wait_for_leavers(&mut self) {
+        self.scheduled.iter_mut().for_each(|passed| passed.height += SNAPSHOT_HEIGHTS);
     }
 
     /// G4
@@ -596,8 +608,7 @@ impl Governance {
         if !self.enacted.is_empty() {
             (self.ticket_seed, self.are_leavers_due) = (Some(beacon), false);
         }
-        let loses_keys = |it: &Change| it.new_identity().map(|(seat, _)| seat).or(it.vacated());
-        let silenced = Signers::from_iter(self.enacted.iter().filter_map(loses_keys));
+        let silenced = Signers::from_iter(self.enacted.iter().filter_map(Change::retires_keys));
         // One that has had its quorum may wait through several handovers for its turn.
         self.open.retain(|&(author, _), open| !silenced.contains(author) || open.is_approved());
         for open in self.open.values_mut().filter(|open| !open.is_approved()) {

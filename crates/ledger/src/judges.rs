@@ -1,7 +1,8 @@
-//! Who judges a block that is open at a handover (G6): always the operators of the present era.
+//! Who judges a block that is open at a handover (G6): always the keys of the present era.
 //!
 //! Only an era's own set is known to have at most `f` faulty. So the block goes to the new set whole,
-//! and keeps nothing of a leaver that could count against the right outcome.
+//! and keeps nothing of a leaver that could count against the right outcome. Every retired key is a
+//! leaver, since a thief may have had it.
 
 use crate::{Band, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, closing};
 use lattice_protocol::{Change, Reading, Rules, Signers, ValidatorId};
@@ -54,7 +55,7 @@ impl Ledger {
     pub(crate) fn hand_over_blocks(&mut self, newcomers: &[ValidatorId]) {
         let (seats, now_us) = (&self.seats.clone(), self.now_us);
         for (nth, block) in self.open_references().iter().enumerate() {
-            let rules = &self.rules_for(block).clone();
+            let rules = &self.rules_for_present_seats(&self.blocks[block]);
             if self.blocks[block].order.seats != *seats {
                 let order = self.orders.draw(seats, nth, self.roster.caught(seats));
                 self.blocks.get_mut(block).redraw(rules, order, now_us);
@@ -65,12 +66,19 @@ impl Ledger {
         }
     }
 
-    /// An operator whom these changes send away, and whom a report on an open block binds.
+    /// The margin that was beyond a smaller set's liars may not be beyond this one's.
+    fn rules_for_present_seats(&self, open: &OpenBlock) -> Rules {
+        let own = self.rules_of(open);
+        let needed = (self.rules.backers + self.rules.checkers).saturating_sub(own.backers);
+        Rules { checkers: own.checkers.max(needed), ..*own }
+    }
+
+    /// A seat whose keys these changes retire, and which a report on an open block binds.
     pub(crate) fn bound_leaver<'a>(
         &self,
         changes: impl Iterator<Item = &'a Change>,
     ) -> Option<ValidatorId> {
-        let leavers = Signers::from_iter(changes.filter_map(Change::unseats));
+        let leavers = Signers::from_iter(changes.filter_map(Change::retires_keys));
         self.blocks.iter().find_map(|open| {
             let binds = |id| {
                 open.report_by(id)
@@ -85,9 +93,9 @@ impl Ledger {
     pub(crate) fn detain_leavers(&mut self, height: u64) {
         let due = self.governance.scheduled.iter().filter(|passed| passed.height == height + 1);
         let changes = due.flat_map(|passed| &passed.motion.changes);
-        if changes.clone().any(|change| change.unseats().is_some()) {
+        if changes.clone().any(|change| change.retires_keys().is_some()) {
             if self.bound_leaver(changes).is_some() {
-                self.put_off_changes(height + 1);
+                Arc::make_mut(&mut self.governance).wait_for_leavers();
             }
             Arc::make_mut(&mut self.governance).are_leavers_due = true;
         }

@@ -47,6 +47,11 @@ impl Ledger {
         self.seats.contains(id) && self.governance.roll_call.awaits(id, self.now_us)
     }
 
+    /// The log time at which the roll call began, while one is under way.
+    pub fn roll_call_us(&self) -> Option<u64> {
+        self.governance.roll_call.since_us
+    }
+
     /// Only a hello shows when its author was alive. Any other entry may be old, or come from a client.
     pub(crate) fn note_answer_to_roll_call(&mut self, hello: &Hello) {
         if self.governance.roll_call.awaits(hello.validator, hello.seen_us) {
@@ -105,7 +110,8 @@ impl Ledger {
             return Some(Obstacle::Novices(novices));
         }
         let staying = self.seats.after(changes());
-        if let Some(leaver) = self.bound_leaver(changes()) {
+        // Those that have passed wait for their own leavers.
+        if let Some(leaver) = self.bound_leaver(open.motion.changes.iter()) {
             return Some(Obstacle::Staked(leaver));
         }
         // A key that is about to lose its seat cannot answer for the next, which may have no node.

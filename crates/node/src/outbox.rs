@@ -43,7 +43,12 @@ impl Outbox {
         self.pending.iter().filter(|pending| pending.is_own).map(|pending| &pending.entry)
     }
 
+    /// The journal can hold a reading under each of two keys, and the new key must not sign both.
     pub fn add_own(&mut self, entry: Entry, now_us: u64) {
+        let read_block = |it: &Entry| it.subject().filter(|_| matches!(it, Entry::Reading(_)));
+        if let Some(block) = read_block(&entry) {
+            self.pending.retain(|it| !it.is_own || read_block(&it.entry) != Some(block));
+        }
         self.pending.push(Pending { is_own: true, ..Pending::new(entry, now_us) });
     }
 
@@ -151,5 +156,24 @@ impl Outbox {
             })
         });
         due.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{BlockReading, BlockRef, Finding, Reading, Signed};
+
+    #[test]
+    fn only_the_later_of_two_own_readings_of_a_block_is_kept() {
+        let read = |slot, time_us| {
+            let block = BlockRef { shard: 0, slot, digest: <_>::default() };
+            let reading = Reading { finding: Finding::Valid, time_us, ratio_ppm: 1, probe_ns: 1 };
+            let message = BlockReading { validator: 0, block, reading };
+            Entry::Reading(Signed { message, signature: <_>::default() })
+        };
+        let (mut outbox, journal) = (Outbox::default(), [read(0, 5), read(1, 5), read(0, 6)]);
+        journal.into_iter().for_each(|entry| outbox.add_own(entry, 0));
+        assert!(outbox.own().eq(&journal[1..]));
     }
 }

@@ -187,6 +187,11 @@ impl Change {
         self.validator().filter(|_| matches!(self, Self::Seat { .. } | Self::VacateSeat { .. }))
     }
 
+    /// The seat whose present keys it retires. Whoever has those may not be who has the next.
+    pub fn retires_keys(&self) -> Option<ValidatorId> {
+        if let Self::Keys { validator, .. } = *self { Some(validator) } else { self.unseats() }
+    }
+
     /// The seat that it adds or vacates, and whether that is then occupied.
     pub fn occupancy(&self) -> Option<(ValidatorId, bool)> {
         match *self {

@@ -74,6 +74,28 @@ fn each_request_for_a_hello_gets_one() {
 }
 
 #[test]
+fn a_hello_that_is_under_way_does_not_stand_for_the_answer_to_a_roll_call() {
+    let mut bench = Bench::with(&[]);
+    let mut hellos = |called_us| {
+        bench.lane.observe(Agenda { hello_due: true, called_us, ..Agenda::default() });
+        bench.drain().len()
+    };
+    assert_eq!([None, Some(5), Some(5), Some(6)].map(&mut hellos), [1, 1, 0, 1]);
+}
+
+#[test]
+fn under_new_keys_a_lane_votes_again_without_a_new_run() {
+    let duties = vec![duty(Check, 0, 300_000), duty(Back, 1, u64::MAX)];
+    let mut bench = Bench::with(&duties);
+    let (votes, ran_us) = (bench.drain(), bench.ran_us);
+    assert!(matches!(votes[..], [Output::Reading(..), Output::Pass(..)]));
+    for again in [&votes[..], &[]] {
+        bench.lane.observe(Agenda { duties: duties.clone(), keyed_us: 1, ..Agenda::default() });
+        assert_eq!((&bench.drain()[..], bench.ran_us), (again, ran_us));
+    }
+}
+
+#[test]
 fn only_a_block_that_will_end_within_reach_runs_past_the_depth() {
     for (units, expected) in [
         (3_700_000, (Finding::Unfinished, 3_700_000)),

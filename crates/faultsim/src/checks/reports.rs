@@ -1,36 +1,44 @@
 //! What an honest node may sign about a block, and what the guard must then do for it (P6).
 
-use crate::load::Load;
+use crate::{keys::Keys, load::Load};
 use anyhow::{Result, ensure};
-use lattice_protocol::{BlockRef, Entry, Finding, Reading, Report, Verdict};
+use lattice_protocol::{BlockReading, BlockRef, Entry, Finding, Reading, Report, Verdict};
 use lattice_testnet::plan::Truth;
 use std::collections::BTreeMap;
 
 /// What one data folder has signed.
 #[derive(Default)]
 pub struct Signed {
-    readings: BTreeMap<BlockRef, Reading>,
+    /// The first under each of its keys, since the ledger drops a retired key's (G6).
+    readings: BTreeMap<BlockRef, Vec<lattice_protocol::Signed<BlockReading>>>,
     plain_reports: BTreeMap<BlockRef, Reading>,
 }
 
 impl Signed {
-    pub fn note(&mut self, entry: Entry, load: &Load) -> Result<()> {
-        let (firsts, block, reading) = match entry {
-            Entry::Reading(read) => (&mut self.readings, read.message.block, read.message.reading),
+    pub fn note(&mut self, entry: Entry, load: &Load, keys: &Keys) -> Result<()> {
+        match entry {
+            Entry::Reading(read) => {
+                let firsts = self.readings.entry(read.message.block).or_default();
+                if !firsts.contains(&read) {
+                    let rival =
+                        firsts.iter().find(|it| keys.signer_of(it) == keys.signer_of(&read));
+                    ensure!(rival.is_none(), "conflicting reports: {rival:?}, then {entry:?}");
+                    firsts.push(read);
+                }
+            }
             // It is signed anew for the band of another branch of the log, so it may have any number.
             Entry::Report(report) if report.message.reading.is_guarded() => {
                 let Report { block, reading, .. } = report.message;
                 ensure!(load.has_shown_band(block, reading), "guard: no band held {report:?}");
-                return Ok(());
             }
             Entry::Report(report) => {
                 ensure!(is_scripted_lie(&report.message, load), "guard: it staked {report:?}");
-                (&mut self.plain_reports, report.message.block, report.message.reading)
+                let Report { block, reading, .. } = report.message;
+                let first = *self.plain_reports.entry(block).or_insert(reading);
+                ensure!(first == reading, "conflicting reports: {first:?}, then {entry:?}");
             }
-            _ => return Ok(()),
-        };
-        let first = *firsts.entry(block).or_insert(reading);
-        ensure!(first == reading, "conflicting reports: {first:?}, then {entry:?}");
+            _ => {}
+        }
         Ok(())
     }
 }

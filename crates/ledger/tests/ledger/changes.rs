@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Admissibility, Denial, INITIAL_STAKE, Refusal};
+use lattice_ledger::{Admissibility, Denial, INITIAL_STAKE, Refusal, Validator};
 use lattice_protocol::*;
 
 const DAY: u64 = 24 * 3600;
@@ -371,7 +371,7 @@ fn a_new_operator_starts_afresh_and_a_rotation_launders_nothing() {
     let mut net = Net::new(30, 3, 5);
     let (block, liars, _) = net.objected();
     net.report_all(&net.unreported(block), block, timeout());
-    let before = *net.ledger.validator(liars[1]);
+    let before = Validator { keyed_us: net.ledger.now_us(), ..*net.ledger.validator(liars[1]) };
     pass_motion(&mut net, &[seat(liars[0], 0), keys(liars[1], 1)]);
     net.ledger.govern(64, &[]);
     assert_eq!((*net.ledger.validator(liars[1]), before.stake), (before, 0));

@@ -2,11 +2,14 @@
 //! at most `f` of them in each era (G6).
 
 use crate::{
-    changes::{propose, seat},
+    changes::{keys, motion, propose, seat},
     harness::*,
     seats::{add, vacate},
 };
-use lattice_ledger::{Class, Ledger, OpenBlock, with_fitting_rules};
+use lattice_ledger::{
+    Admissibility, Class, INITIAL_STAKE, Ledger, OpenBlock, Refusal, accepting_margin,
+    with_fitting_rules,
+};
 use lattice_protocol::*;
 
 const LOGGED: u64 = 56;
@@ -20,11 +23,21 @@ enum Fault {
     ShallowReport,
 }
 
-/// The first `replaced` seats go to new operators, and the `vacated` ones come next.
+/// How a seat comes by new keys.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    NewOperator,
+    Rescue,
+    Rotation,
+}
+
+/// The first `replaced` seats go to new keys, and the `vacated` ones come next.
 #[derive(Clone, Copy, Debug)]
 struct Step {
     before: u16,
     replaced: u16,
+    /// For each of those.
+    ways: [Way; 2],
     vacated: u16,
     added: u16,
 }
@@ -41,29 +54,36 @@ struct Story<'a> {
 }
 
 fn steps() -> impl Iterator<Item = Step> {
-    let counts = |index: u16| (4 + index / 36, index % 3, index / 3 % 3, index / 9 % 4);
-    let all = (0..5 * 36).map(counts).map(|(before, replaced, vacated, added)| Step {
-        before,
-        replaced,
-        vacated,
-        added,
+    let way = |nth: u16| [Way::NewOperator, Way::Rescue, Way::Rotation][usize::from(nth % 3)];
+    let all = (0..5 * 324).map(move |index| Step {
+        before: 4 + index / 324,
+        replaced: index % 3,
+        ways: [index / 36, index / 108].map(way),
+        vacated: index / 3 % 3,
+        added: index / 9 % 4,
     });
-    all.filter(|it| it.replaced + it.vacated + it.added > 0)
+    let is_distinct =
+        |it: &Step| it.ways[it.replaced.into()..].iter().all(|&way| way == Way::NewOperator);
+    all.filter(|it| it.replaced + it.vacated + it.added > 0).filter(is_distinct)
 }
 
 impl Step {
     /// With its roll call answered. `None` if the ledger refuses such a step.
     fn agreed(self) -> Option<Ledger> {
-        let Self { before, replaced, vacated, added } = self;
+        let Self { before, replaced, ways, vacated, added } = self;
         let mut net = Net::new(before, 1, 1);
-        let changes = (0..replaced)
-            .map(|id| seat(id, id))
+        let going = |way| (0..replaced).filter(move |&id| ways[usize::from(id)] == way);
+        let changes = (going(Way::NewOperator).map(|id| seat(id, id)))
+            .chain(going(Way::Rescue).map(|id| keys(id, id)))
             .chain((replaced..replaced + vacated).map(vacate))
             .chain((before..before + added).map(add));
         (before - vacated >= MIN_VALIDATORS).then_some(())?;
         let changes = with_fitting_rules(net.ledger.rules(), changes.collect());
-        propose(&mut net, before - 1, &changes).ok()?;
-        net.agree(before - 1, &changes);
+        if !changes.is_empty() {
+            propose(&mut net, before - 1, &changes).ok()?;
+            net.agree(before - 1, &changes);
+        }
+        going(Way::Rotation).for_each(|id| _ = propose(&mut net, id, &[keys(id, id)]).unwrap());
         net.call_roll(48);
         Some(net.ledger)
     }
@@ -71,7 +91,7 @@ impl Step {
     /// Each era has its whole `f`, split in every way among those who leave, come and stay. The faulty
     /// who stay do not mend.
     fn placings(self) -> Vec<[Vec<ValidatorId>; 2]> {
-        let Self { before, replaced, vacated, added } = self;
+        let Self { before, replaced, vacated, added, .. } = self;
         let splits = |most: u16, others: std::ops::Range<u16>| {
             let counts = (0..=replaced)
                 .flat_map(|first| (0..=others.len() as u16).map(move |it| (first, it)));
@@ -123,9 +143,9 @@ impl Story<'_> {
     fn play(&self, agreed: &Ledger) -> (bool, bool) {
         let mut net = Net::cold(agreed.rules().clone());
         net.ledger = agreed.clone();
-        let (block, mut era) = (net.submit(), 0);
+        let (block, mut era, mut faulty) = (net.submit(), 0, self.faulty[0].clone());
         for height in LOGGED..LOGGED + 110 {
-            let (open, faulty) = (net.open(block), &self.faulty[era]);
+            let open = net.open(block);
             let honest = net.ledger.seats().ids().filter(|id| !faulty.contains(id));
             let is_seated = |&id: &u16| {
                 era == 0 || height > 70 || (self.step.replaced..self.step.before).contains(&id)
@@ -150,7 +170,14 @@ impl Story<'_> {
                 return (era == 1, verdict.disputed);
             }
             net.ledger.govern(height, &[]);
-            era += usize::from(net.ledger.handover().is_some());
+            match net.ledger.handover() {
+                // Rotations do not wait for a vacating.
+                Some(changes) if net.ledger.open_motions().next().is_some() => {
+                    faulty.retain(|&id| changes.iter().all(|it| it.retires_keys() != Some(id)))
+                }
+                Some(_) => (era, faulty) = (1, self.faulty[1].clone()),
+                None => {}
+            }
         }
         panic!("no verdict within the minute: {self:?}");
     }
@@ -190,13 +217,10 @@ fn a_dispute_gets_a_new_window_only_for_a_newcomer_that_can_still_report() {
     }
 }
 
-/// So a thief's votes add to those of liars who come at the same handover, and the two can accept a
-/// bad block though each era has at most `f` faulty.
 #[test]
-#[should_panic(expected = "the stolen key's vote stands")]
-fn known_issue_a_replaced_key_loses_its_votes() {
+fn a_replaced_key_loses_its_votes() {
     let mut net = Net::new(6, 1, 1);
-    crate::changes::pass_motion(&mut net, &[crate::changes::keys(5, 0)]);
+    crate::changes::pass_motion(&mut net, &[keys(5, 0)]);
     let block = net.submit();
     net.report_all(&[5], block, valid(400));
     let due = net.ledger.scheduled()[0].height;
@@ -206,12 +230,9 @@ fn known_issue_a_replaced_key_loses_its_votes() {
     assert!(!open.vote(5).is_cast(), "the stolen key's vote stands");
 }
 
-/// A thief has keys 4 and 5 until the handover that gives seats 2 and 3 to liars. The replaced keys'
-/// plain reports stay, so the two eras' liars make a quorum.
+/// A thief has keys 4 and 5 until the handover that gives seats 2 and 3 to liars.
 #[test]
-#[should_panic(expected = "honest validators are slashed")]
-fn known_issue_a_replaced_keys_reports_make_no_quorum_with_the_next_eras_liars() {
-    use crate::changes::keys;
+fn a_replaced_keys_reports_make_no_quorum_with_the_next_eras_liars() {
     let mut net = Net::new(6, 1, 1);
     net.agree(0, &[keys(4, 4), keys(5, 5)]);
     net.agree(1, &[seat(2, 2), seat(3, 3)]);
@@ -238,4 +259,81 @@ fn known_issue_a_replaced_keys_reports_make_no_quorum_with_the_next_eras_liars()
     let Verdict { decision, slashed, .. } = verdict.expect("a verdict within the minute");
     assert!(slashed.iter().all(|&id| id > 1), "honest validators are slashed: {slashed:?}");
     assert_eq!(decision, Decision::Accept);
+}
+
+#[test]
+fn a_liar_that_rotates_its_key_sheds_no_penalty_and_gets_no_second_report() {
+    let mut net = Net::new(10, 1, 8);
+    let (block, _, liar) = net.objected();
+    propose(&mut net, liar, &[keys(liar, 0)]).unwrap();
+    net.end_era();
+    let next = net.submit();
+    assert_eq!(net.log_one(report(liar, next, timeout())), Refusal::Leaving.into());
+    let verdicts = net.report_all(&net.unreported(block), block, valid(400)).verdicts;
+    assert_eq!(verdicts[0].slashed, [liar]);
+
+    net.log(&[report((liar + 1) % 10, next, timeout())]);
+    net.read_until_band(next, valid(400));
+    assert_eq!(net.log_one(guarded(liar, next, valid(400))), Admissibility::Admissible);
+    let record =
+        |net: &Net| (net.benched(liar), net.ledger.validator(liar).stake, net.ledger.work(liar));
+    let before = record(&net);
+    [127, 128].into_iter().for_each(|height| _ = net.ledger.govern(height, &[]));
+    assert!(net.ledger.handover().is_some() && before.0.is_some() && before.1 < INITIAL_STAKE);
+    assert_eq!(record(&net), before);
+    assert_eq!(net.log_one(report(liar, next, timeout())), Admissibility::Conflicting);
+}
+
+/// Each liar reports on a block that stays open, and then asks for new keys.
+#[test]
+fn liars_who_rotate_in_turn_put_a_rescue_off_only_once() {
+    for rotated_at in [2, 16, 17, 62, 63, 64] {
+        let mut net = Net::new(16, 1, 8);
+        net.agree(15, &[keys(14, 14)]);
+        let mut blocks = Vec::new();
+        let handover = (1..6 * SNAPSHOT_HEIGHTS).find(|&height| {
+            let mut petitions = Vec::new();
+            if height == 1 || height % SNAPSHOT_HEIGHTS == rotated_at % SNAPSHOT_HEIGHTS {
+                let (liar, block) = (blocks.len() as u16, net.submit());
+                net.log(&[report(liar, block, valid(400))]);
+                petitions.push(motion(&net, liar, &[keys(liar, liar)]));
+                // It outlasts the height at which the rotation is due.
+                blocks.push((block, (height + 48).next_multiple_of(SNAPSHOT_HEIGHTS) + 1));
+            }
+            for &(block, _) in blocks.iter().filter(|it| it.1 == height) {
+                net.read_all(&net.silent(block), block, valid(400));
+            }
+            net.ledger.govern(height, &petitions);
+            net.ledger.handover().is_some()
+        });
+        assert_eq!(handover, Some(128), "rotations at {rotated_at}");
+    }
+}
+
+#[test]
+fn a_dispute_waits_for_a_seat_that_was_long_silent_and_has_just_been_rescued() {
+    let mut net = Net::new(4, 1, 1);
+    net.skipped = vec![3];
+    let block = net.submit();
+    net.log(&[report(0, block, timeout())]);
+    net.read_all(&[1, 2], block, valid(400));
+    net.report_all(&[1, 2], block, valid(400).guarded());
+    net.wait(22);
+    net.agree(1, &[keys(3, 3)]);
+    net.end_era();
+    (0..9).for_each(|_| assert_eq!(net.wait(1).verdicts, []));
+    assert_eq!(net.log(&[guarded(3, block, valid(400))]).verdicts[0].decision, Decision::Accept);
+}
+
+#[test]
+fn liars_cannot_fill_the_sample_of_a_block_that_was_open_at_a_growth() {
+    let mut net = Net::new(20, 1, 2);
+    let changes = with_fitting_rules(net.ledger.rules(), (20..30).map(add).collect());
+    net.agree(0, &changes);
+    let block = net.submit();
+    assert_eq!(net.end_era(), 30);
+    let liars = &net.order(block)[..10];
+    assert_eq!(net.read_all(liars, block, valid(400)).verdicts, []);
+    let rules = [net.ledger.rules_of(net.open(block)), net.ledger.rules()];
+    assert_eq!(accepting_margin(rules[0]), accepting_margin(rules[1]));
 }
