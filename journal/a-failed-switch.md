@@ -34,8 +34,20 @@ Four nodes of the real 0.5.0, one run each (`python -m lab.switching.mishaps`). 
 
 Of the 44 s, about 33 are the old release's cold start. The drill among seven, whose switch succeeds, gave 7.7 s from 0.5.0 and 7.9 s from 0.4.0. Nothing was run among 900.
 
-## What stays open
+The rules for following and for a start have since given way to [one rule](one-rule-for-the-release.md).
 
-- Liars who signal, answer the muster and then stay away still halt the log until more have upgraded. So does a node of a bare quorum that dies just after the muster. To the new release these are a third that is outdated and one more that is down.
-- A node that starts with a failed switch in its folder, and finds no old quorum without itself, takes the new release. Its files may be a snapshot, so safety decides.
-- Nodes of which none reaches a quorum directly never muster, and must upgrade by a plain restart.
+## Why liars can still halt a switch
+
+Of four seats, A and B are honest and ready, C has only the old program, and D is ready. Three of four must be enough to switch, or one idle operator could block every upgrade.
+
+| Run | D | Then |
+|---|---|---|
+| X | Is honest. A, B and D make a height of the new protocol final, and a client is shown its verdict. D crashes | C cannot read that height. If A and B joined C on the old release, they would replace the verdict |
+| Y | Lies. It does just the same, and falls silent | The same bytes reach A, B and C, and the same verdict has been served |
+
+So in Y three honest nodes are up and must wait until C is upgraded, whatever the rule. The status of each says so.
+
+I looked for a way back in the narrower case in which D never votes. It exists: a final batch has a lock at a quorum, so a quorum that swears to have none may return. That needs a signed exchange and a writer for the old record.
+It would gain nothing against a liar, who need only vote once more, so it was not built. The only rule that closes Y is to switch once every seat is ready.
+
+`known_issue_a_liar_cannot_lead_too_few_into_a_switch` keeps the case. Nodes of which none reaches a quorum directly never muster, and must upgrade by a plain restart.

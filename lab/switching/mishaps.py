@@ -1,4 +1,4 @@
-"""Upgrades of four nodes that go wrong: python -m lab.switching.mishaps OLD NEW FOLDER."""
+"""Upgrades that go wrong: python -m lab.switching.mishaps OLD NEW FOLDER."""
 
 import argparse
 import itertools
@@ -9,31 +9,33 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lab.drills.network import PROMISED_S, demand
+from lab.drills.network import PROMISED_S, demand, verdict_path
 from lab.nodes import BrokenError, eventually
 from lab.switching.network import Network
+from lab.switching.relapse import restore, take_snapshot
 
 SEATS = range(4)
+MANY = 22
+AT_ONCE = 6
+LEAVES_ITS_FILES = "leaves its files as they are"
 WATCHED_HEIGHTS = 100
 """A motion that passes has its handover within 80."""
 
 
 class Scene(Network):
-    def __init__(self, old: str, new: str, folder: Path) -> None:
+    def __init__(self, old: str, new: str, folder: Path, count: int) -> None:
         folder.mkdir()
-        super().__init__(old, new, folder, len(SEATS))
-        self.plain: set[int] = set()
+        super().__init__(old, new, folder, count)
         self.numbers, self.longest_s = itertools.count(), 0.0
-
-    def node_command(self, validator: int) -> list[str]:
-        if validator in self.plain:
-            return [self.new, "node", *self.flags(validator).split()]
-        return super().node_command(validator)
 
     def restart_without_flag(self, validator: int) -> None:
         self.plain.add(validator)
         self.reinstall(validator)
         self.plain.remove(validator)
+
+    def spawn(self, number: int, command: list[str]) -> None:
+        with (self.folder / f"log{number}").open("a") as log:
+            self.processes[number] = subprocess.Popen(command, cwd=self.folder, stderr=log)
 
     def make_ready(self, *validators: int) -> None:
         for validator in validators:
@@ -114,12 +116,95 @@ def the_new_program_leaves_the_way_back_open(scene: Scene) -> None:
     scene.get(0, "/health")
 
 
+def the_last_old_node_of_a_mixed_upgrade_dies(scene: Scene) -> None:
+    scene.make_ready(0, 1)
+    scene.restart_without_flag(2)
+    scene.await_line(2, LEAVES_ITS_FILES)
+    scene.kill(3)
+    scene.decide_in_time()
+
+
+def a_ready_node_restarts_after_a_failed_switch(scene: Scene) -> None:
+    scene.make_ready(0, 1, 2)
+    scene.await_passing()
+    scene.kill(2)
+    scene.await_line(0, "too few validators came")
+    time.sleep(10)
+    scene.reinstall(0)
+    scene.decide_in_time()
+
+
+def all_lose_power_while_half_have_the_flag(scene: Scene) -> None:
+    scene.make_ready(0, 1)
+    for validator in SEATS:
+        scene.kill(validator)
+    for validator in SEATS:
+        scene.start(validator)
+    scene.decide_in_time()
+
+
+def many_start_together_without_the_flag(scene: Scene) -> None:
+    early = range(scene.spare)
+    for validator in early:
+        scene.restart_without_flag(validator)
+    scene.decide_in_time()
+    # This leaves the old release without a quorum for a while.
+    scene.kill(scene.spare)
+    time.sleep(30)
+    demand(not any(map(scene.has_taken_files, early)), "some can no longer go back")
+
+
+def _switch_past_snapshots(scene: Scene, restored: range) -> None:
+    for validator in restored:
+        scene.kill(validator)
+    for validator in restored:
+        take_snapshot(scene.folder, scene.folder / "snapshot", validator)
+    for validator in SEATS:
+        scene.reinstall(validator)
+    scene.get(0, "/health")
+    scene.await_switch(*SEATS)
+
+
+def _restore_in_vain(scene: Scene, restored: range) -> None:
+    for validator in restored:
+        scene.kill(validator)
+    for validator in restored:
+        restore(scene.folder, scene.folder / "snapshot", validator)
+        scene.start(validator)
+    end = time.monotonic() + PROMISED_S
+    while time.monotonic() < end:
+        is_ready = any(scene.get(validator, "/v1/status")["ready"] for validator in restored)
+        demand(not is_ready, "the restored nodes have gone on without a served verdict")
+        time.sleep(1)
+
+
+def a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved(scene: Scene) -> None:
+    _switch_past_snapshots(scene, range(3))
+    scene.kill(3)
+    scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(9)])
+    _restore_in_vain(scene, range(3))
+
+
+def all_go_back_to_snapshots_beside_a_follower(scene: Scene) -> None:
+    _switch_past_snapshots(scene, SEATS)
+    flags = f"--data follower --api {scene.address(9)} --upstream {scene.address(0)}"
+    scene.spawn(9, [scene.new, "follow", *flags.split()])
+    scene.get(9, verdict_path(scene.history(0)[-1]))
+    _restore_in_vain(scene, SEATS)
+
+
 STORIES = [
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
     an_operator_goes_back_after_the_switch_has_passed,
     half_use_the_flag_and_half_do_not,
     the_new_program_leaves_the_way_back_open,
+    the_last_old_node_of_a_mixed_upgrade_dies,
+    a_ready_node_restarts_after_a_failed_switch,
+    all_lose_power_while_half_have_the_flag,
+    a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved,
+    all_go_back_to_snapshots_beside_a_follower,
+    many_start_together_without_the_flag,
 ]
 
 
@@ -128,15 +213,17 @@ def main() -> int:
     parser.add_argument("old", type=Path, help="the lattice program of release 0.5.0")
     parser.add_argument("new", type=Path, help="today's")
     parser.add_argument("folder", type=Path, help="an empty folder")
+    parser.add_argument("--only", default="", help="a part of the names of the stories to run")
     arguments = parser.parse_args()
     old, new = str(arguments.old.resolve()), str(arguments.new.resolve())
 
     def ends_well(story: Callable[[Scene], None]) -> bool:
-        scene = Scene(old, new, arguments.folder / story.__name__)
+        count = MANY if story is many_start_together_without_the_flag else len(SEATS)
+        scene = Scene(old, new, arguments.folder / story.__name__, count)
         try:
-            for validator in SEATS:
+            for validator in range(count):
                 scene.start(validator)
-            for validator in SEATS:
+            for validator in range(count):
                 scene.get(validator, "/health")
             scene.decide_in_time()
             story(scene)
@@ -149,8 +236,10 @@ def main() -> int:
         print(f"{story.__name__}: the longest wait was {scene.longest_s:.1f} s", flush=True)
         return True
 
-    with ThreadPoolExecutor(len(STORIES)) as pool:
-        outcomes = list(pool.map(ends_well, STORIES))
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        outcomes = list(
+            pool.map(ends_well, (it for it in STORIES if arguments.only in it.__name__))
+        )
     return 0 if all(outcomes) else 1
 
 

@@ -18,6 +18,7 @@ from lab.drills.network import verdict_path
 from lab.nodes import Nodes, eventually
 
 SHARDS, DISPUTED_SHARDS = 8, 3
+MARK_OF_0_5_0 = "protocol-5-messages-4"
 DISPUTE_UNITS = 2_000_000_000
 """For all validators together. Among seven, a block takes long enough for a lie to come first."""
 
@@ -25,6 +26,13 @@ DISPUTE_UNITS = 2_000_000_000
 def _children_of(pid: int) -> list[int]:
     lists = Path(f"/proc/{pid}/task").glob("*/children")
     return [int(child) for listed in lists for child in listed.read_text().split()]
+
+
+def good_block(number: int) -> Json:
+    slot, shard = divmod(number, SHARDS)
+    salt = formats.sha256(number.to_bytes(4))
+    result = formats.workload_result(1, salt).hex()
+    return {"shard": shard, "slot": slot, "units": 1, "salt": salt.hex(), "result": result}
 
 
 @dataclass
@@ -39,6 +47,8 @@ class Network(Nodes):
         super().__init__(old, folder, count, SHARDS + DISPUTED_SHARDS)
         self.new = new
         self.upgraded: set[int] = set()
+        self.plain: set[int] = set()
+        """Those of them that start without `--previous`."""
         self.is_old_a_stand_in = "stand-in" in self.run("--version")
         quorum = formats.quorum({"validators": count})
         self.spare = count - quorum
@@ -46,8 +56,12 @@ class Network(Nodes):
 
     def node_command(self, validator: int) -> list[str]:
         old, *arguments = super().node_command(validator)
-        is_new = validator in self.upgraded
-        return [self.new, *arguments, "--previous", old] if is_new else [old, *arguments]
+        flag = [] if validator in self.plain else ["--previous", old]
+        return [self.new, *arguments, *flag] if validator in self.upgraded else [old, *arguments]
+
+    def has_taken_files(self, validator: int) -> bool:
+        marks = self.folder.glob(f"data{validator}/protocol-*")
+        return any(mark.name != MARK_OF_0_5_0 for mark in marks)
 
     def log(self, validator: int) -> str:
         return (self.folder / f"log{validator}").read_text()
@@ -104,11 +118,7 @@ class Network(Nodes):
 
     def decide(self, number: int) -> Outcome:
         """Sends a good block to any nodes."""
-        slot, shard = divmod(number, SHARDS)
-        salt = formats.sha256(number.to_bytes(4))
-        block = {"shard": shard, "slot": slot, "units": 1, "salt": salt.hex()}
-        block["result"] = formats.workload_result(1, salt).hex()
-        return self._settle(block)
+        return self._settle(good_block(number))
 
     def first_long_block(self) -> tuple[Json, Outcome]:
         """Python would take minutes to work out its result."""

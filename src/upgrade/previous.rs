@@ -5,6 +5,9 @@ use anyhow::Context;
 use clap::ValueEnum;
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
 use std::{
+    fs::{File, TryLockError},
+    io::ErrorKind,
+    net::{SocketAddr, UdpSocket},
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command},
@@ -14,6 +17,7 @@ use std::{
 const THIS_PROGRAM: &str = "/proc/self/exe";
 /// Less than this process has after a signal of its own.
 const STOP_AWAITED_FOR: Duration = Duration::from_secs(2);
+const ORPHAN_AWAITED_FOR: Duration = Duration::from_secs(10);
 
 /// Dropping it stops the node.
 pub struct Previous(Child);
@@ -56,6 +60,27 @@ fn output_of(program: &Path, arguments: &[&str]) -> anyhow::Result<String> {
     Ok(String::from_utf8_lossy(&shown.stdout).into())
 }
 
+fn knows(program: &Path, flag: &str) -> bool {
+    output_of(program, &["node", "--help"]).is_ok_and(|it| it.contains(flag))
+}
+
+/// Whether it is 0.5.0 or later, and so answers a census and listens for witnesses in a cold start.
+pub fn is_prepared(program: &Path) -> bool {
+    knows(program, "--previous")
+}
+
+/// The child of a node that was killed ends a moment after it, or once its sync has returned. If it
+/// has not by then, whoever needs the port or the folder next says that it is taken.
+pub async fn await_end_of_orphan(listen: SocketAddr, data: &Path) {
+    let deadline = Instant::now() + ORPHAN_AWAITED_FOR;
+    let has_port = || UdpSocket::bind(listen).is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
+    let is_held = |lock: File| matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
+    let has_folder = || File::open(data.join("lock")).is_ok_and(is_held);
+    while (has_port() || has_folder()) && Instant::now() < deadline {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 pub fn check(program: &Path, config: &Config) -> anyhow::Result<()> {
     for (flag, path) in [("--key", &config.key), ("--genesis", &config.genesis)] {
         let is_piped = path == STANDARD_INPUT || path.metadata().is_ok_and(|it| !it.is_file());
@@ -82,9 +107,7 @@ pub fn become_it(program: &Path, config: &Config, parent: i32) -> anyhow::Error 
         return anyhow::anyhow!("the node that started this process has gone");
     }
     // Release 0.4.0 lacks some flags.
-    let knows =
-        |flag: &str| output_of(program, &["node", "--help"]).is_ok_and(|it| it.contains(flag));
-    let failure = node_command(program, config, knows).exec();
+    let failure = node_command(program, config, |flag| knows(program, flag)).exec();
     anyhow::Error::from(failure).context(format!("cannot run {}", program.display()))
 }
 

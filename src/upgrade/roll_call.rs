@@ -1,142 +1,166 @@
 //! Who is running which release right now.
 
-use anyhow::Context;
-use futures::{StreamExt, stream};
-use lattice_link::{DATAGRAM_BYTES, Mismatch};
-use lattice_node::Census;
-use lattice_protocol::{Committee, Signers, ValidatorId};
-use std::{cell::RefCell, collections::BTreeSet, io, net::SocketAddr, time::Duration};
-use tokio::{
-    net::{UdpSocket, lookup_host},
-    time::{Instant, sleep, timeout},
-};
+use super::course::Tally;
+use lattice_link::{Mismatch, Socket, UdpSocket};
+use lattice_node::{Census, CensusAnswer, Stance};
+use lattice_protocol::{Committee, Handover, ValidatorId};
+use lattice_store::{DataFile, Disk, MemoryDisk};
+use std::{collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
-/// A peer answers one stranger a second, and others may be asking too.
-pub const LASTS: Duration = Duration::from_secs(3);
-/// Ready nodes stop their children within seconds of each other. If too few do, the previous release
-/// needs 33 s more for its cold start, and all of that must fit a minute.
-const MUSTER_LASTS: Duration = Duration::from_secs(10);
-const ROUNDS_APART: Duration = Duration::from_millis(350);
-const LOOKUPS_AT_ONCE: usize = 32;
-/// The child of a node that was killed ends a moment after it, or once its sync has returned.
-const PORT_AWAITED_FOR: Duration = Duration::from_secs(10);
+/// Time is counted in rounds, so that a process that was paused does not take all others for silent.
+const ROUND: Duration = Duration::from_millis(333);
+pub const ASKED_AGAIN_AFTER: Duration = ROUND.saturating_mul(3);
+/// A seat that has not answered for this long is down.
+pub const ANSWERED_WITHIN: Duration = ROUND.saturating_mul(9);
+/// Releases before 0.5.0 show themselves only by a refusal, and refuse one stranger a second.
+const REFUSAL_DELAY_PER_STRANGER: Duration = Duration::from_secs(3);
 
-/// Whoever binds it next reports that it is still taken.
-pub async fn await_free_port(listen: SocketAddr) {
-    let deadline = Instant::now() + PORT_AWAITED_FOR;
-    let is_taken = |error: io::Error| error.kind() == io::ErrorKind::AddrInUse;
-    while UdpSocket::bind(listen).await.is_err_and(is_taken) && Instant::now() < deadline {
-        sleep(Duration::from_millis(50)).await;
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asking {
+    OnlyForHandovers,
+    Quietly,
+    /// Also with a datagram that any other release refuses, at the seat's own address, and then shows
+    /// in its status.
+    AsAStranger,
 }
 
-/// Asks every other seat in rounds.
-pub struct RollCall<'a> {
-    committee: &'a Committee,
-    me: ValidatorId,
+struct Heard {
+    stance: Stance,
+    /// A refusal names none.
+    era: Option<u64>,
+    at: Duration,
+}
+
+/// Asks every other seat in rounds, and answers those that ask.
+pub struct RollCall {
+    census: Census,
     socket: UdpSocket,
-    asked: RefCell<BTreeSet<(ValidatorId, SocketAddr)>>,
+    /// The latest that the node's own files know.
+    pub own_era: u64,
+    /// Handovers before this era have been handed out.
+    told_era: u64,
+    heard: BTreeMap<ValidatorId, Heard>,
+    /// For how long seats have been asked without a break.
+    pub lasted: Duration,
 }
 
-fn plain(address: SocketAddr) -> SocketAddr {
-    (address.ip().to_canonical(), address.port()).into()
-}
-
-impl<'a> RollCall<'a> {
-    pub async fn at(
-        listen: SocketAddr,
-        committee: &'a Committee,
-        me: ValidatorId,
+impl RollCall {
+    /// It writes nothing to the `folder`.
+    pub fn at(
+        address: SocketAddr,
+        genesis: &Arc<Committee>,
+        folder: &dyn Disk,
     ) -> anyhow::Result<Self> {
-        let socket = UdpSocket::bind(listen).await;
-        let socket = socket.with_context(|| format!("cannot listen on UDP {listen}"))?;
-        Ok(Self { committee, me, socket, asked: <_>::default() })
-    }
-
-    /// Whether a quorum of others answers as an earlier release, each from its seat's address.
-    pub async fn finds_earlier_quorum(self, within: Duration) -> io::Result<bool> {
-        let (history, quorum) = (self.committee.history(), self.committee.seats().quorum());
-        let answerer = |datagram: &[u8], source| {
-            let answer = Mismatch::of_release(datagram, history, self.me)?;
-            let is_asked = self.asked.borrow().contains(&(answer.peer(), plain(source)));
-            (answer.release().is_lt() && is_asked).then_some(answer.peer())
-        };
-        let questions = |_| vec![Mismatch::question(history, self.me)];
-        Ok(self.count((quorum, within), questions, answerer).await? >= quorum)
-    }
-
-    /// How many others run a node of this release. It stops once they leave no quorum to another.
-    pub async fn count_on_this_release(self, census: &Census) -> io::Result<usize> {
-        let (enough, questions) =
-            (self.committee.seats().faulty() + 1, |it| vec![census.question(it)]);
-        self.count((enough, LASTS), questions, |datagram, _| census.answerer(datagram)).await
-    }
-
-    /// Whether a quorum runs this release, or is mustering too. A forger can only make a switch go
-    /// ahead that a quorum has signed.
-    pub async fn muster(self, census: &Census) -> io::Result<bool> {
-        let (history, seats) = (self.committee.history(), self.committee.seats());
-        let needed = seats.quorum() - usize::from(seats.contains(self.me));
-        let questions = |seat| vec![Mismatch::question(history, self.me), census.question(seat)];
-        let answerer = |datagram: &[u8], _| {
-            Mismatch::questioner(datagram, history).or_else(|| census.answerer(datagram))
-        };
-        let has_quorum = self.count((needed, MUSTER_LASTS), questions, answerer).await? >= needed;
-        if has_quorum {
-            // The last to come has yet to hear this node.
-            _ = timeout(LASTS, self.ask(|_| true, &questions)).await;
+        let scratch = Arc::new(MemoryDisk::new());
+        let mut handovers = vec![0; folder.len(DataFile::Handovers)? as usize];
+        if !handovers.is_empty() {
+            folder.read_at(DataFile::Handovers, 0, &mut handovers)?;
+            scratch.write_at(DataFile::Handovers, 0, &handovers)?;
         }
-        Ok(has_quorum)
+        let census = Census::new(genesis, scratch, rand::random())?;
+        let (socket, own_era) =
+            (UdpSocket::bind(address, genesis.genesis())?, census.succession().current().era());
+        let (told_era, heard, lasted) = <_>::default();
+        Ok(Self { census, socket, own_era, told_era, heard, lasted })
     }
 
-    async fn ask(
-        &self,
-        is_due: impl Fn(ValidatorId) -> bool,
-        questions: &impl Fn(ValidatorId) -> Vec<Vec<u8>>,
-    ) {
-        let ask = async |seat| {
-            let name = &self.committee.genesis().validators[usize::from(seat)].address;
-            for address in lookup_host(name).await.into_iter().flatten() {
-                self.asked.borrow_mut().insert((seat, plain(address)));
-                for question in questions(seat) {
-                    _ = self.socket.send_to(&question, address).await;
-                }
-            }
-        };
-        let due = self.committee.seats().ids().filter(|&seat| seat != self.me && is_due(seat));
-        stream::iter(due).for_each_concurrent(LOOKUPS_AT_ONCE, &ask).await;
+    /// The latest that the node's files or its peers have proved.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.census.succession().current()
     }
 
-    async fn count(
-        &self,
-        (enough, within): (usize, Duration),
-        questions: impl Fn(ValidatorId) -> Vec<Vec<u8>>,
-        answerer: impl Fn(&[u8], SocketAddr) -> Option<ValidatorId>,
-    ) -> io::Result<usize> {
-        let answered = RefCell::new(Signers::default());
-        let asking = async {
-            loop {
-                self.ask(|seat| !answered.borrow().contains(seat), &questions).await;
-                sleep(ROUNDS_APART).await;
-            }
-        };
-        let listening = async {
-            let mut datagram = [0; DATAGRAM_BYTES];
-            let is_peer =
-                |&seat: &ValidatorId| seat != self.me && self.committee.seats().contains(seat);
-            while answered.borrow().count() < enough {
-                let (length, source) = self.socket.recv_from(&mut datagram).await?;
-                if let Some(seat) = answerer(&datagram[..length], source).filter(is_peer) {
-                    answered.borrow_mut().insert(seat);
-                }
-            }
-            io::Result::Ok(())
-        };
-        tokio::select! {
-            heard = listening => heard?,
-            _ = timeout(within, asking) => {}
+    /// Each one that leads to [`Self::committee`] comes once.
+    pub fn new_handovers(&mut self) -> impl Iterator<Item = Handover> {
+        let era = self.committee().era();
+        self.census
+            .succession()
+            .handovers(std::mem::replace(&mut self.told_era, era)..era)
+            .flatten()
+    }
+
+    fn lately_heard(&self) -> impl Iterator<Item = &Heard> {
+        let strangers = self.heard.values().filter(|it| it.stance != Stance::Previous).count();
+        let delay = REFUSAL_DELAY_PER_STRANGER * strangers as u32;
+        let seated =
+            self.heard.iter().filter(|(seat, _)| self.committee().seats().contains(**seat));
+        seated.map(|(_, heard)| heard).filter(move |it| {
+            self.lasted - it.at <= ANSWERED_WITHIN + it.era.map_or(delay, |_| Duration::ZERO)
+        })
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.lately_heard().map(|it| it.stance).collect()
+    }
+
+    /// How many have come to this era with the previous release, and could go on with that.
+    pub fn count_with_previous_in(&self, era: u64) -> usize {
+        let has_previous = |it: &&Heard| matches!(it.stance, Stance::Previous | Stance::Either);
+        self.lately_heard().filter(has_previous).filter(|it| it.era >= Some(era)).count()
+    }
+
+    pub async fn round(
+        &mut self,
+        (me, stance): (ValidatorId, Stance),
+        asking: Asking,
+    ) -> anyhow::Result<()> {
+        self.census.seek_handovers(&mut self.socket)?;
+        if asking == Asking::OnlyForHandovers {
+            (self.heard, self.lasted) = <_>::default();
+        } else {
+            self.ask(me, asking);
+            self.lasted += ROUND;
         }
-        Ok(answered.into_inner().count())
+        // Of strangers that ask in step, the first would get every refusal.
+        let end = Instant::now() + ROUND.mul_f64(rand::random_range(0.8..1.2));
+        while Instant::now() < end {
+            let mut datagrams = Vec::new();
+            let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
+            let read = poll_fn(|context| self.socket.poll_receive(context, &mut keep));
+            timeout_at(end, read).await.unwrap_or(Ok(()))?;
+            let own = CensusAnswer { seat: me, stance, era: self.own_era };
+            datagrams.iter().for_each(|(datagram, source)| self.receive(datagram, *source, own));
+        }
+        self.heard.remove(&me);
+        Ok(())
+    }
+
+    fn ask(&mut self, me: ValidatorId, asking: Asking) {
+        let committee = self.committee().clone();
+        let provocation =
+            (asking == Asking::AsAStranger).then(|| Mismatch::question(committee.history(), me));
+        for seat in committee.seats().ids().filter(|&seat| seat != me) {
+            if self
+                .heard
+                .get(&seat)
+                .is_some_and(|it| self.lasted + ROUND < it.at + ASKED_AGAIN_AFTER)
+            {
+                continue;
+            }
+            for question in self.census.questions(seat).iter().chain(&provocation) {
+                committee.addresses(seat).for_each(|at| self.socket.send_to(seat, at, question));
+            }
+        }
+    }
+
+    fn receive(&mut self, datagram: &[u8], source: SocketAddr, own: CensusAnswer) {
+        let (committee, at) = (self.committee().clone(), self.lasted);
+        if let Some(CensusAnswer { seat, stance, era }) =
+            self.census.receive((datagram, source), own, &mut self.socket)
+        {
+            self.heard.insert(seat, Heard { stance, era: Some(era), at });
+        } else if let Some(refusal) = Mismatch::of_release(datagram, committee.history(), own.seat)
+            && refusal.release().is_lt()
+        {
+            let seat = refusal.peer();
+            let answers_calls = |it: &Heard| it.stance == Stance::Previous && it.era.is_some();
+            // A refusal echoes nothing, so it must come from its seat's address.
+            if committee.addresses(seat).any(|it| self.socket.is_at(seat, it, source))
+                && !self.heard.get(&seat).is_some_and(answers_calls)
+            {
+                self.heard.insert(seat, Heard { stance: Stance::Previous, era: None, at });
+            }
+        }
     }
 }
 
@@ -146,69 +170,44 @@ mod tests {
     use lattice_link::MESSAGES_VERSION;
     use lattice_protocol::{Genesis, Rules};
 
-    /// Seat 0 of four asks. Each answer names a seat and a version, and comes from a seat's address.
-    async fn finds(answers: [(u16, u16, usize); 3]) -> bool {
-        let sockets = [(); 4].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
-        let addresses = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+    fn four_seats() -> ([SocketAddr; 4], [RollCall; 4]) {
+        let host = [127, rand::random_range(1..255), rand::random(), 3];
+        let addresses = [0, 1, 2, 3].map(|seat| SocketAddr::from((host, 7600 + seat)));
         let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
         let genesis = Genesis::for_test(1, rules, |seat| addresses[usize::from(seat)].to_string());
-        let (committee, [own, peers @ ..]) = (Committee::new(genesis).unwrap(), sockets);
-        drop(own);
-        let answering = async {
-            sleep(ROUNDS_APART).await;
-            for (seat, version, from) in answers {
-                let network = &committee.history().0[..4];
-                let refusal = [&version.to_be_bytes(), network, &seat.to_be_bytes()].concat();
-                peers[from - 1].send_to(&refusal, addresses[0]).unwrap();
-            }
-        };
-        let call = RollCall::at(addresses[0], &committee, 0).await.unwrap();
-        tokio::join!(call.finds_earlier_quorum(LASTS), answering).0.unwrap()
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        (addresses, addresses.map(|at| RollCall::at(at, &committee, &MemoryDisk::new()).unwrap()))
     }
 
     #[tokio::test]
-    async fn only_a_whole_quorum_of_others_on_an_earlier_release_counts() {
-        let old = MESSAGES_VERSION - 1;
-        let with = |third| finds([(1, old, 1), (2, old, 2), third]);
-        let found = tokio::join!(with((3, old, 3)), with((3, old, 2)), with((3, old + 2, 3)));
-        assert_eq!(found, (true, false, false));
-    }
-
-    /// Which of four seats hear a quorum, if these muster after so many half rounds. Seat 3 may pretend to.
-    async fn mustered(delays: &[u32], has_liar: bool) -> Vec<bool> {
-        let host = [127, rand::random_range(1..255), rand::random(), 3];
-        let address = |seat| SocketAddr::from((host, 7600 + seat));
-        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
-        let genesis = Genesis::for_test(1, rules, |seat| address(seat).to_string());
-        let committee = std::sync::Arc::new(Committee::new(genesis).unwrap());
-        let muster = async |(seat, &delay): (u16, &u32)| {
-            sleep(delay * ROUNDS_APART / 2).await;
-            let call = RollCall::at(address(seat), &committee, seat).await.unwrap();
-            if has_liar {
-                let claim = Mismatch::question(committee.history(), 3);
-                call.socket.send_to(&claim, address(seat)).await.unwrap();
-            }
-            call.muster(&Census::new(&committee, [0; 32]).unwrap()).await.unwrap()
-        };
-        futures::future::join_all((0..).zip(delays).map(muster)).await
+    async fn a_refusal_counts_only_from_its_seat_s_address_and_an_earlier_release() {
+        let (addresses, [mut call, ..]) = four_seats();
+        let (old, own) =
+            (MESSAGES_VERSION - 1, CensusAnswer { seat: 0, stance: Stance::Waiting, era: 0 });
+        for (seat, version, from) in [(1_u16, old, 1), (2, old, 1), (3, old + 2, 3)] {
+            let network = &call.committee().history().0[..4];
+            let refusal = [&version.to_be_bytes(), network, &seat.to_be_bytes()].concat();
+            call.receive(&refusal, addresses[from], own);
+            assert_eq!(call.tally(), Tally { previous: 1, ..Tally::default() });
+        }
     }
 
     #[tokio::test]
-    async fn a_quorum_musters_in_any_order_and_fewer_never_do() {
-        let outcomes = tokio::join!(
-            mustered(&[0, 0, 0], false),
-            mustered(&[0, 1, 5], false),
-            mustered(&[3, 0, 3], false),
-            mustered(&[0, 1], false)
-        );
-        assert_eq!(outcomes, (vec![true; 3], vec![true; 3], vec![true; 3], vec![false; 2]));
-    }
-
-    /// No count can tell a liar who will stay away (`journal/a-failed-switch.md`).
-    #[tokio::test]
-    #[should_panic(expected = "two of four gave up the previous release")]
-    async fn known_issue_a_liar_cannot_lead_too_few_into_a_switch() {
-        let mustered = mustered(&[0, 0], true).await;
-        assert_eq!(mustered, [false; 2], "two of four gave up the previous release");
+    async fn nodes_that_have_yet_to_choose_hear_each_other_until_they_go() {
+        let (_, [mut call, mut either, mut waiting, _]) = four_seats();
+        while call.tally() != (Tally { either: 1, waiting: 1, ..Tally::default() }) {
+            assert!(call.lasted < Duration::from_secs(60), "{:?}", call.tally());
+            let rounds = tokio::try_join!(
+                call.round((0, Stance::Either), Asking::Quietly),
+                either.round((1, Stance::Either), Asking::OnlyForHandovers),
+                waiting.round((2, Stance::Waiting), Asking::AsAStranger)
+            );
+            rounds.unwrap();
+        }
+        let end = call.lasted + 2 * ANSWERED_WITHIN;
+        while call.lasted < end {
+            call.round((0, Stance::Either), Asking::Quietly).await.unwrap();
+        }
+        assert_eq!(call.tally(), Tally::default());
     }
 }

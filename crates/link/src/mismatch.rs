@@ -20,12 +20,6 @@ impl Mismatch {
         datagram
     }
 
-    /// Takes any bytes. The seat whose [`Self::question`] they are, in this release and network.
-    pub fn questioner(datagram: &[u8], network: &Digest) -> Option<ValidatorId> {
-        let seat = Origin::read(datagram)?.sender;
-        (datagram == Self::question(network, seat)).then_some(seat)
-    }
-
     /// Takes any bytes. `None` unless they are from another release in this network.
     pub fn of_release(datagram: &[u8], network: &Digest, me: ValidatorId) -> Option<Self> {
         let (theirs, ours) = (Origin::read(datagram)?, Origin::new(network, me));
@@ -51,9 +45,10 @@ impl fmt::Display for Mismatch {
             write!(f, "validator {peer} has another genesis: its id starts {theirs}, ours {ours}")
         } else {
             let (theirs, ours) = (theirs.version, ours.version);
+            let behind = if theirs < ours { "that validator" } else { "this node" };
             write!(
                 f,
-                "validator {peer} runs another release: its messages have version {theirs}, and this node's {ours}. That is expected for a moment while a network switches releases"
+                "validator {peer} runs another release: its messages have version {theirs}, and this node's {ours}. That is expected for a moment while a network switches releases. If it lasts, {behind} must be upgraded"
             )
         }
     }

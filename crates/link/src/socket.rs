@@ -119,6 +119,12 @@ impl UdpSocket {
         })
     }
 
+    /// Whether a datagram's `source` is this `HOST:PORT` of `peer`'s.
+    pub fn is_at(&mut self, peer: ValidatorId, address: &str, source: SocketAddr) -> bool {
+        let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
+        self.peers.elsewhere(peer.into(), address).map(plain) == Some(plain(source))
+    }
+
     /// False if the kernel has no room. Any other failure is a lost datagram.
     fn try_send(&mut self, to: ValidatorId, contents: &[u8]) -> bool {
         // Its look-up has said why.

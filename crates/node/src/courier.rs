@@ -6,6 +6,7 @@
 //! has moved, and whether or not it has a seat.
 
 mod calling;
+mod census;
 mod forgers;
 mod gossip;
 mod intake;
@@ -15,6 +16,7 @@ mod parts;
 mod released;
 mod testimony;
 
+pub use census::{Census, CensusAnswer, Stance};
 pub use letter::{Sender, Token};
 pub use testimony::Testimony;
 

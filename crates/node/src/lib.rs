@@ -9,7 +9,6 @@ mod body;
 mod budget;
 mod canvass;
 mod catch_up;
-mod census;
 mod chain;
 mod courier;
 mod error;
@@ -40,8 +39,8 @@ mod wait;
 mod waiting_blocks;
 
 pub use body::{body_bytes, entries_in};
-pub use census::Census;
 pub use chain::replay;
+pub use courier::{Census, CensusAnswer, Stance};
 pub use error::NodeError;
 pub use fork::{Fork, Rival};
 pub use handle::{Applied, Attention, Busy, Handle, Settled, Stats};

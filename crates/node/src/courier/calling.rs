@@ -2,7 +2,7 @@
 
 use super::{
     Courier, gossip,
-    letter::{Call, Content, Letter, Sender},
+    letter::{Call, Content, Sender},
 };
 use crate::{
     peer::Peer,
@@ -11,10 +11,7 @@ use crate::{
 use lattice_link::Socket;
 use lattice_protocol::{Arrival, ValidatorId};
 use rand::{RngExt, seq::IteratorRandom};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 #[derive(Default)]
@@ -34,24 +31,7 @@ impl Calls {
     }
 }
 
-/// Stands for a seat in a census. The token then needs neither the seat's era nor the answer's source.
-fn alias_of(seat: ValidatorId) -> SocketAddr {
-    ([0; 4], seat).into()
-}
-
 impl Courier {
-    /// It names an era that no node is in, so that any answers it.
-    pub fn census_call(&self, seat: ValidatorId) -> Vec<u8> {
-        let to = Sender { peer: Peer::At(alias_of(seat)), ..Sender::unheard(seat) };
-        self.post().write(to, u64::MAX, Content::Call(Call::default()))
-    }
-
-    pub fn census_answerer(&self, datagram: &[u8]) -> Option<ValidatorId> {
-        let seat = Letter::unchecked(datagram)?.from;
-        let (sender, _) = self.post().open(datagram, alias_of(seat))?;
-        sender.is_proven.then_some(seat)
-    }
-
     /// `seat` may be in another era. Whichever of the two is behind then learns from the other.
     pub fn call(&mut self, seat: ValidatorId, now: Instant, socket: &mut dyn Socket) {
         if self.me != Some(seat) {

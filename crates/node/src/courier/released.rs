@@ -54,7 +54,7 @@ impl Courier {
         }
     }
 
-    fn released_post(&self) -> Post<'_> {
+    pub(super) fn released_post(&self) -> Post<'_> {
         Post { version: RELEASED_MESSAGES, ..self.post() }
     }
 }

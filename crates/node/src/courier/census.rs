@@ -1,0 +1,119 @@
+//! Which release each validator runs, as a node that has yet to choose its own can learn it.
+//!
+//! The question is a call from an era that no node is in, which any node answers at its source. The
+//! answer echoes a token that only its seat was given, so no one can answer for others.
+
+use super::{
+    Courier, Sender,
+    letter::{Call, Content, Letter, Post},
+};
+use crate::{NodeError, peer::Peer, stored_succession};
+use lattice_link::Socket;
+use lattice_protocol::{Committee, ValidatorId};
+use lattice_store::{Disk, NO_SEAT, StoredSuccession};
+use std::{net::SocketAddr, sync::Arc};
+use tokio::time::Instant;
+
+const NO_ERA: u64 = u64::MAX;
+
+/// What a seat's node runs. It travels as a call's `doublings`, which a running node leaves at zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stance {
+    /// This release, for good.
+    Upgraded = 0,
+    /// Nothing yet, and it could run either release.
+    Either = 1,
+    /// Nothing yet, and it could run only this release.
+    Waiting = 2,
+    /// The previous release, by itself or as a child.
+    Previous = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CensusAnswer {
+    pub seat: ValidatorId,
+    pub stance: Stance,
+    /// The latest that its own files know.
+    pub era: u64,
+}
+
+/// It also learns later handovers from nodes of this release, and passes them on.
+pub struct Census(Courier);
+
+/// Stands for a seat. Its token then needs neither the seat's era nor the answer's source.
+fn alias_of(seat: ValidatorId) -> SocketAddr {
+    ([0; 4], seat).into()
+}
+
+impl Census {
+    /// It adds to the `handovers`. `seed` is random, and new for each census.
+    pub fn new(
+        genesis: &Arc<Committee>,
+        handovers: Arc<dyn Disk>,
+        seed: [u8; 32],
+    ) -> Result<Self, NodeError> {
+        Ok(Self(Courier::new(None, stored_succession(genesis, handovers)?, seed, Instant::now())))
+    }
+
+    pub fn succession(&self) -> &StoredSuccession {
+        self.0.succession()
+    }
+
+    /// Asks the next seat in turn.
+    pub fn seek_handovers(&mut self, socket: &mut dyn Socket) -> Result<(), NodeError> {
+        self.0.settled(Instant::now())?;
+        self.0.call_the_silent(|_| true, true, Instant::now(), socket);
+        Ok(())
+    }
+
+    /// One in this release's seal, and one in the previous release's.
+    pub fn questions(&self, seat: ValidatorId) -> [Vec<u8>; 2] {
+        let to = Sender { peer: Peer::At(alias_of(seat)), ..Sender::unheard(seat) };
+        [self.0.post(), self.0.released_post()]
+            .map(|post| post.write(to, NO_ERA, Content::Call(Call::default())))
+    }
+
+    /// Takes any bytes. Another node's question gets the `own` answer.
+    pub fn receive(
+        &mut self,
+        (datagram, source): (&[u8], SocketAddr),
+        own: CensusAnswer,
+        socket: &mut dyn Socket,
+    ) -> Option<CensusAnswer> {
+        let post = Post { me: Some(own.seat), ..self.0.post() };
+        if let Some((asker, Letter { era: NO_ERA, content: Content::Call(_), .. })) =
+            post.open(datagram, source)
+        {
+            let answer = Content::Call(Call { doublings: own.stance as u8, ..Call::default() });
+            socket.reply(source, &post.write(asker, own.era, answer));
+            return None;
+        }
+        self.0.receive((datagram, source), Instant::now(), socket);
+        self.read_answer(datagram)
+    }
+
+    fn read_answer(&self, datagram: &[u8]) -> Option<CensusAnswer> {
+        let Letter { from, era, content: Content::Call(call), .. } = Letter::unchecked(datagram)?
+        else {
+            return None;
+        };
+        let as_answer_of = |seat| {
+            let is_sealed_by = |post: Post| {
+                post.open(datagram, alias_of(seat)).is_some_and(|(it, _)| it.is_proven)
+            };
+            let stance = if is_sealed_by(self.0.post()) {
+                let stances = [Stance::Upgraded, Stance::Either, Stance::Waiting];
+                stances.into_iter().find(|&it| it as u8 == call.doublings)
+            } else {
+                // A witness of this release uses the previous one's seal too, but names no era.
+                (is_sealed_by(self.0.released_post()) && era != NO_ERA).then_some(Stance::Previous)
+            };
+            Some(CensusAnswer { seat, stance: stance?, era })
+        };
+        match from {
+            // A new operator of this release cannot learn its seat from the previous one.
+            NO_SEAT => self.0.seats().ids().find_map(as_answer_of),
+            seat => as_answer_of(seat),
+        }
+    }
+}
