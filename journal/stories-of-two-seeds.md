@@ -16,7 +16,7 @@ Three of its 16 runs have a step of 3.6 to 3.84 s, which the old check refused. 
 
 ## 40021034: a refused proposal costs a view's timeout
 
-**This is open.** The trick `Whisper` shows a liar's answers only to one voter's canvass, where exactly a quorum votes and one of those objects falsely.
+The trick `Whisper` shows a liar's answers only to one voter's canvass, where exactly a quorum votes and one of those objects falsely.
 
 | Delay each way | The block's wait, in six seeds | Longest standstill |
 |---|---|---|
@@ -24,6 +24,4 @@ Three of its 16 runs have a step of 3.6 to 3.84 s, which the old check refused. 
 | 400 ms | 42 to 53 s | 9.4 s |
 | 1.2 s | 61 to 82 s | 22 s |
 
-The block was accepted in all 18. `an_answer_that_one_voter_alone_finds_saves_a_good_block` demands that, and `known_issue_an_answer_that_one_voter_alone_finds…` the minute.
-
-The reviewer let a leader resign when it is shown a left-out answer, which took the seed from 94 s to 76 s. Not tried: letting the early canvass offer what it finds to the leader, before a proposal must be refused.
+The block was accepted in all 18. [The fix](a-refused-proposal.md) has its own entry.

@@ -7,6 +7,7 @@
 mod addresses;
 mod admission;
 mod allowance;
+mod clocks;
 #[cfg(test)]
 mod fixtures;
 mod frame;
@@ -130,6 +131,7 @@ pub struct Link {
     unreadable: BTreeSet<ValidatorId>,
     traffic: Traffic,
     loss: Loss,
+    clocks: clocks::Clocks,
 }
 
 impl Link {
@@ -163,6 +165,7 @@ impl Link {
             unreadable: BTreeSet::new(),
             traffic: Traffic::default(),
             loss: Loss::default(),
+            clocks: <_>::default(),
         }
     }
 
@@ -352,6 +355,11 @@ impl Link {
         self.routes.usual_round_trip() + self.backlog()
     }
 
+    /// Some honest peer's clock runs at least so many times as fast as ours. It is never under 1.
+    pub fn clock_lead(&self) -> f64 {
+        self.clocks.lead(self.committee.seats())
+    }
+
     /// Checks routes, and asks again for overdue fragments. Call it on every tick.
     pub fn tick(&mut self, now: Instant, socket: &mut dyn Socket) {
         self.now = now;
@@ -437,6 +445,9 @@ impl Link {
         if let Content::Delivery { stamp, relays, .. } = &content {
             if is_admitted {
                 self.routes.heard(sender, relays, now);
+            }
+            if *stamp != 0 && is_admitted && age == Age::Current {
+                self.clocks.note(sender, *stamp, now);
             }
             if *stamp != 0 && self.may_echo(sender, serial, age) {
                 let echo = Control::Echo { serial, stamp: *stamp, relays: relays.clone() };

@@ -141,3 +141,6 @@ pub const REFUSALS_APART: Duration = secs(1);
 /// These last, and would otherwise fill the log.
 pub const SEND_ERRORS_LOGGED_EVERY: Duration = secs(10);
 pub const DETOURS_LOGGED_EVERY: Duration = secs(60);
+
+/// Of our clock with a peer's. Half a second of jitter is then too little to count as a lead.
+pub const CLOCKS_COMPARED_OVER: Duration = secs(20);

@@ -27,6 +27,8 @@ const ASKED: [usize; 3] = [100, FEW_MISSING, FEW_MISSING];
 const FEW_MISSING: usize = 32;
 /// So many hear of a left-out answer from each voter that has it. Two such hops reach nearly all.
 const TOLD: usize = 32;
+/// A voter passes on the answers of so many at once. Each costs it a check, and the leader a datagram.
+const FINDS_PASSED_ON: usize = 2;
 /// One that began ahead of its proposal is good for so many times its own wait: two slow heights.
 const FRESH_WAITS: u32 = 4;
 /// A third leads so many terms in a row once in 500,000 times. Without a bound, an answer that
@@ -83,6 +85,14 @@ impl Canvasses {
             Some((silent.copied().sample(&mut self.rng, count), canvass.blocks.clone()))
         };
         self.recent.iter_mut().filter(is_due).filter_map(ask).collect()
+    }
+
+    /// Whether these, which are not noted yet, are among the first few that a canvass has found.
+    pub fn are_first_finds(&self, from: ValidatorId, answers: &[Entry]) -> bool {
+        let has_room = |it: &Canvass| {
+            !it.is_over && it.answers.len() < FINDS_PASSED_ON && !it.answers.contains_key(&from)
+        };
+        answers.len() <= MOST_ANSWERS && self.recent.iter().any(has_room)
     }
 
     /// Where busy lanes keep finishing, later answers would stop one honest leader after another.

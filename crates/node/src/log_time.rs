@@ -57,6 +57,8 @@ pub struct Drift {
     is_replay: bool,
     /// When it last saw a height after a long time without one.
     woke: Option<Instant>,
+    /// How many times faster than ours an honest leader's clock may run.
+    clock_lead: f64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -70,12 +72,17 @@ pub enum Step {
 impl Drift {
     pub fn none(seen: Instant) -> Self {
         let (ahead, behind, owed, lateness) = <_>::default();
-        Self { seen, ahead, behind, owed, lateness, is_replay: true, woke: None }
+        Self { seen, ahead, behind, owed, lateness, is_replay: true, woke: None, clock_lead: 1.0 }
     }
 
     /// At a height of unknown age.
     pub fn unknown(seen: Instant) -> Self {
         Self { lateness: MAX_STEP, ..Self::none(seen) }
+    }
+
+    /// A needed voter that waited out its own clock's error would lengthen each step in turn.
+    pub fn on_slow_clock(self, clock_lead: f64) -> Self {
+        Self { clock_lead, ..self }
     }
 
     /// Leaves room for a further step, if this node may have missed the failed terms from `parent_view`
@@ -117,12 +124,13 @@ impl Drift {
     /// The drift at a child seen now. Old error fades, since honest clocks differ too.
     pub fn after(&self, step_us: u64, up: Duration, seen: Instant) -> Self {
         let (step, elapsed) = (Duration::from_micros(step_us), seen - self.seen);
-        let credit = elapsed / 20 + self.owed.max(self.lateness);
+        let on_their_clocks = elapsed + elapsed.mul_f64(self.clock_lead - 1.0);
+        let credit = on_their_clocks / 20 + self.owed.max(self.lateness);
         // A short step that undoes a long one leaves nothing to make up, or the two would gain time.
         let covered = step + self.ahead.min(elapsed.saturating_sub(step));
         Self {
             seen,
-            ahead: (self.ahead + step).saturating_sub(elapsed + credit),
+            ahead: (self.ahead + step).saturating_sub(on_their_clocks + credit),
             behind: (self.behind * 19 / 20 + elapsed.min(USUAL_STEP)).saturating_sub(step),
             owed: (self.owed * 19 / 20 + up).saturating_sub(covered).min(MAX_STEP),
             lateness: (self.lateness * 19 / 20 + elapsed.min(MAX_STEP))
@@ -130,6 +138,7 @@ impl Drift {
                 .min(MAX_STEP),
             is_replay: false,
             woke: (elapsed > LONG_ABSENCE).then_some(seen).or(self.woke),
+            clock_lead: self.clock_lead,
         }
     }
 
@@ -170,23 +179,6 @@ mod tests {
         assert_eq!(accepted(3000, 3_600_000), 1000);
         assert_eq!(accepted(7000, 7000), 1000);
         assert_eq!(accepted(10_001, 3_600_000), 0);
-    }
-
-    /// Its wait goes into the next step, which it finds earlier still.
-    #[test]
-    #[should_panic(expected = "heights have grown")]
-    fn known_issue_a_needed_voter_with_a_slow_clock_lengthens_no_height() {
-        let usual = Duration::from_millis(400);
-        let (mut drift, mut step) = (Drift::none(Instant::now()), usual);
-        for _ in 0..5000 {
-            let (step_us, mut now) = (step.as_micros() as u64, drift.seen + usual * 11 / 12);
-            while drift.judge(step_us, Duration::ZERO, now) == Step::Early {
-                now += Duration::from_millis(1);
-            }
-            let elapsed = now - drift.seen;
-            (drift, step) = (drift.after(step_us, elapsed, now), elapsed * 12 / 11);
-            assert!(step < 5 * usual, "heights have grown to {step:?}");
-        }
     }
 
     /// The steps of an honest leader: one after these gaps between certificates, and 30 brisk ones.

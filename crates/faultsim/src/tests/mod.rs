@@ -1,6 +1,7 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
 mod censors;
+mod clocks;
 mod deadlines;
 mod halts;
 mod hardships;

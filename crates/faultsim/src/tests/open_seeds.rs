@@ -56,15 +56,22 @@ fn whispered(seed: u64, delay: u64) -> Plan {
 #[test]
 fn an_answer_that_one_voter_alone_finds_saves_a_good_block() {
     [20, 400, 1200].into_par_iter().for_each(|delay| {
-        let plan = Plan { may_be_late: delay == 1200, ..whispered(1, delay) };
-        let summary = run_patiently(&plan).unwrap_or_else(|error| panic!("{delay} ms: {error:#}"));
+        let summary = run(&whispered(1, delay));
+        let summary = summary.unwrap_or_else(|error| panic!("{delay} ms: {error:#}"));
         assert_eq!((summary.disputes, summary.rejections), (1, 0), "{delay} ms");
-        assert!(summary.longest_wait_ms < 95_000, "{delay} ms: {summary:?}");
     });
 }
 
 #[test]
-#[should_panic(expected = "refused proposals made verdicts late")]
-fn known_issue_an_answer_that_one_voter_alone_finds_costs_no_block_its_minute() {
+fn an_answer_that_one_voter_alone_finds_costs_no_block_its_minute() {
     (0..4).for_each(|seed| assert_not_late(&whispered(seed, 1200), "refused proposals"));
+}
+
+/// A view's timeout would stop the log for over 20 s.
+#[test]
+fn a_leader_that_is_shown_such_an_answer_resigns() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let summary = run_patiently(&whispered(seed, 1200)).unwrap();
+        assert!(summary.longest_standstill_ms < 17_000, "seed {seed}: {summary:?}");
+    });
 }
