@@ -186,8 +186,8 @@ impl Network {
         changes: &[Change],
     ) -> Option<&MotionEntry> {
         let is_in_the_way = |it: &Motion| changes.is_empty() || it.expiry().is_none();
-        let mut open = self.pending.motions.iter().filter(|entry| !entry.has_passed());
-        open.find(|entry| entry.motion.validator == validator && is_in_the_way(&entry.motion))
+        let mut own = self.pending.motions.iter().filter(|entry| entry.is_open_by(validator));
+        own.find(|entry| is_in_the_way(&entry.motion))
     }
 
     /// Whether a motion that has passed gives the seat new keys.
@@ -436,6 +436,7 @@ mod tests {
             vacates_after: None,
             obstacle: None,
             rotated: Vec::new(),
+            orphaned: false,
         };
         network.pending.motions.push(MotionEntry { id: motion.id(), motion, stage });
         assert!(

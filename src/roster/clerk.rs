@@ -106,7 +106,7 @@ impl Clerk {
     /// Validators take turns as authors, a few for each stretch between two snapshots, and each takes
     /// another part of the gap. So 900 do not all propose the same, and the absent cost one turn.
     pub fn proposal(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Option<Proposal> {
-        let own = || ledger.open_motions().filter(|open| open.motion.validator == self.me);
+        let own = || ledger.open_motions().filter(|open| open.author() == Some(self.me));
         if let Some(outdated) = own().find(|it| concerns_seats(it) && !matches(it, gap, ledger)) {
             return Some(Proposal {
                 replaces: Some(outdated.id),

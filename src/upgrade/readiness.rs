@@ -112,7 +112,7 @@ impl Readiness<'_> {
     }
 
     fn open_motion_of(&self, seat: ValidatorId) -> Option<&MotionEntry> {
-        self.page.motions.iter().find(|it| !it.has_passed() && it.motion.validator == seat)
+        self.page.motions.iter().find(|it| it.is_open_by(seat))
     }
 
     /// Release 0.4.0 takes the signal for new rules, and a network may be older than its limits.
@@ -217,6 +217,7 @@ mod tests {
                 vacates_after: None,
                 obstacle: None,
                 rotated: Vec::new(),
+                orphaned: false,
             },
         }
     }

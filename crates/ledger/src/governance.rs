@@ -107,9 +107,21 @@ pub struct OpenMotion {
     pub approved_height: Option<u64>,
     /// The seats that it rescues, and whose holders have rotated their keys since it was logged.
     pub rotated: Signers,
+    /// It is approved, and its author has lost the seat. The next operator has no power over it.
+    pub is_orphan: bool,
 }
 
 impl OpenMotion {
+    /// The seat whose present operator made it.
+    pub fn author(&self) -> Option<ValidatorId> {
+        (!self.is_orphan).then_some(self.motion.validator)
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        let orphans_serial = self.is_orphan.then_some(self.motion.serial);
+        Place { orphans_serial, ..place_of(&self.motion) }
+    }
+
     fn is_approved(&self) -> bool {
         self.approved_height.is_some()
     }
@@ -128,12 +140,18 @@ impl OpenMotion {
     }
 }
 
-/// An author, and whether the motion states its expiry, as a roster's do. Each seat has room for one
-/// open motion of either kind, so that a month's vote by hand holds up no election.
-pub type Place = (ValidatorId, bool);
+/// Each operator has room for one open motion that states its expiry, as a roster's do, and for one
+/// that does not. So a month's vote by hand holds up no election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    author: ValidatorId,
+    has_expiry: bool,
+    /// An orphan has a place to itself.
+    orphans_serial: Option<u32>,
+}
 
-pub fn place_of(motion: &Motion) -> Place {
-    (motion.validator, motion.expiry().is_some())
+fn place_of(motion: &Motion) -> Place {
+    Place { author: motion.validator, has_expiry: motion.expiry().is_some(), orphans_serial: None }
 }
 
 /// A motion that has passed.
@@ -293,7 +311,7 @@ impl Governance {
     }
 
     fn open_of(&self, author: ValidatorId) -> impl Iterator<Item = Digest> {
-        self.open.range((author, false)..=(author, true)).map(|(_, open)| open.id)
+        self.open.values().filter(move |open| open.author() == Some(author)).map(|open| open.id)
     }
 
     /// The open motion whose place it needs. A withdrawal drops its author's first, unless it names the other.
@@ -380,7 +398,7 @@ impl Governance {
     /// A validator says that it is ready by having a motion open that names the release.
     fn check_readiness(&self, release: Release, rules: &Rules) -> Result<(), Denial> {
         let leavers = Signers::from_iter(self.coming_changes().filter_map(Change::unseats));
-        let staying = self.open.iter().filter(|&(&(author, _), _)| !leavers.contains(author));
+        let staying = self.open.iter().filter(|(place, _)| !leavers.contains(place.author));
         let ready = staying
             .filter(|(_, it)| Release::named_by(&it.motion.changes) == Some(release))
             .count();
@@ -486,8 +504,9 @@ impl Governance {
                 arrived: <_>::default(),
                 approved_height: None,
                 rotated: <_>::default(),
+                is_orphan: false,
             };
-            self.open.insert(place_of(&open.motion), open);
+            self.open.insert(open.place(), open);
         }
     }
 
@@ -544,7 +563,7 @@ impl Governance {
         for seat in self.vacating.iter().flat_map(|open| seats_staked(&open.motion)) {
             self.stake_revisions.entry(seat).and_modify(|it| *it = it.wrapping_sub(1));
         }
-        self.open.extend(self.vacating.drain(..).map(|open| (place_of(&open.motion), open)));
+        self.open.extend(self.vacating.drain(..).map(|open| (open.place(), open)));
         for passed in self.scheduled.iter_mut().filter(|passed| passed.height <= height) {
             passed.height += SNAPSHOT_HEIGHTS;
         }
@@ -610,7 +629,11 @@ impl Governance {
         }
         let silenced = Signers::from_iter(self.enacted.iter().filter_map(Change::retires_keys));
         // One that has had its quorum may wait through several handovers for its turn.
-        self.open.retain(|&(author, _), open| !silenced.contains(author) || open.is_approved());
+        self.open.retain(|place, open| !silenced.contains(place.author) || open.is_approved());
+        let leavers = Signers::from_iter(self.enacted.iter().filter_map(Change::unseats));
+        let left = self.open.extract_if(.., |place, _| leavers.contains(place.author));
+        let orphans = Vec::from_iter(left.map(|(_, open)| OpenMotion { is_orphan: true, ..open }));
+        self.open.extend(orphans.into_iter().map(|open| (open.place(), open)));
         for open in self.open.values_mut().filter(|open| !open.is_approved()) {
             open.approvals =
                 open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();

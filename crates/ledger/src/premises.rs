@@ -61,7 +61,11 @@ impl Altered {
 
     /// For a motion that was logged before they passed.
     pub fn outdates(&self, motion: &Motion) -> bool {
-        motion.changes.iter().flat_map(Subject::presumed_by).any(|it| self.0.contains(&it))
+        motion.changes.iter().any(|change| self.upsets(change))
+    }
+
+    pub fn upsets(&self, change: &Change) -> bool {
+        Subject::presumed_by(change).any(|it| self.0.contains(&it))
     }
 
     /// A motion that comes after is made for the coming state. But it names an operator only by its

@@ -3,10 +3,13 @@
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS, governance::place_of};
+use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS};
 use lattice_protocol::{Change, Hello, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+/// So long before the handover, doubtful answers are asked for again. It spans two leaders' terms.
+const RECALL_HEIGHTS: u64 = 8;
 
 /// Why an approved motion cannot vacate its seats as things stand.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,7 +29,7 @@ pub enum Obstacle {
 /// Every validator is asked for a sign of life, since skip lists take too long to show the dead.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RollCall {
-    /// The log time at which it began, while it is under way.
+    /// The log time at which it last called anyone, while it is under way.
     since_us: Option<u64>,
     answered: Signers,
     /// Those who did not answer the last one.
@@ -47,7 +50,7 @@ impl Ledger {
         self.seats.contains(id) && self.governance.roll_call.awaits(id, self.now_us)
     }
 
-    /// The log time at which the roll call began, while one is under way.
+    /// The log time at which the roll call last called anyone, while one is under way.
     pub fn roll_call_us(&self) -> Option<u64> {
         self.governance.roll_call.since_us
     }
@@ -68,10 +71,26 @@ impl Ledger {
                 RollCall { since_us: Some(self.now_us), missed: missed.clone(), ..<_>::default() };
             let call = self.ready_to_vacate(handover).next().map(|_| call).unwrap_or_default();
             Arc::make_mut(&mut self.governance).roll_call = call;
+        } else if height + RECALL_HEIGHTS == handover && since_us.is_some() {
+            self.call_the_newly_skipped();
         } else if height + 1 == handover && since_us.is_some() {
             let missed = self.seats.ids().filter(|&id| self.is_called(id)).collect();
             Arc::make_mut(&mut self.governance).roll_call = RollCall { missed, ..<_>::default() };
             self.pass_vacatings(handover);
+        }
+    }
+
+    /// They may have died since their answers. A lying leader's list costs the living only a hello.
+    fn call_the_newly_skipped(&mut self) {
+        let [now, then] =
+            [0, NOTICE_HEIGHTS - RECALL_HEIGHTS].map(|age| self.skip_lists().nth(age as usize));
+        let Some((now, then)) = now.zip(then) else { return };
+        let answered = &self.governance.roll_call.answered;
+        let standing =
+            Signers::from_iter(answered.iter().filter(|&id| then.skips(id) || !now.skips(id)));
+        if standing.count() < answered.count() {
+            let call = &mut Arc::make_mut(&mut self.governance).roll_call;
+            (call.since_us, call.answered) = (Some(self.now_us), standing);
         }
     }
 
@@ -82,7 +101,7 @@ impl Ledger {
 
     /// Those that have waited longest go first.
     fn pass_vacatings(&mut self, handover: u64) {
-        let turn = |open: &OpenMotion| (open.approved_height, place_of(&open.motion));
+        let turn = |open: &OpenMotion| (open.approved_height, open.place());
         let mut turns = Vec::from_iter(self.ready_to_vacate(handover).map(turn));
         turns.sort_unstable();
         for (_, place) in turns {

@@ -43,6 +43,9 @@ pub enum Stage {
         /// The seats whose keys it would replace, and whose holders have rotated them since it was made.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         rotated: Vec<ValidatorId>,
+        /// Its author has lost the seat. The next operator can neither withdraw nor replace it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        orphaned: bool,
     },
     Passed {
         /// The last height before it is in force.
@@ -150,6 +153,7 @@ impl MotionEntry {
                 vacates_after: open.earliest_vacating(),
                 obstacle: ledger.obstacle(open).map(|obstacle| obstacle.to_string()),
                 rotated: open.rotated.iter().collect(),
+                orphaned: open.is_orphan,
             },
         }))
     }
@@ -168,6 +172,11 @@ impl MotionEntry {
     /// Whether it needs no more approvals.
     pub fn is_approved(&self) -> bool {
         !matches!(&self.stage, Stage::Open { awaited, vacates_after: None, .. } if awaited.is_empty())
+    }
+
+    /// Whether it is open, and this seat's present operator made it.
+    pub fn is_open_by(&self, seat: ValidatorId) -> bool {
+        self.motion.validator == seat && matches!(self.stage, Stage::Open { orphaned: false, .. })
     }
 
     pub fn has_passed(&self) -> bool {

@@ -3,15 +3,22 @@
 use super::recode;
 use crate::{
     OpenMotion,
-    governance::{Governance, OPEN_FOR_US, place_of},
+    governance::{Governance, OPEN_FOR_US},
+    lapsing::Lapsing,
     payments::Payments,
+    premises::Altered,
+    shard::Shard,
 };
 use lattice_frozen::{Inheritance, inheritance as old};
 use lattice_protocol::{Change, Signers, ValidatorId};
 
 pub(super) fn inherit(ledger: &Inheritance) -> Governance {
     let old = &ledger.governance;
-    let motion = |old: &old::OpenMotion| -> OpenMotion { recode(&(old, Signers::default())) };
+    let motion = |old: &old::OpenMotion| -> OpenMotion {
+        let author = old.motion.validator;
+        let is_orphan = !ledger.seats.contains(author) || predates_tenure(ledger, old, author);
+        recode(&(old, Signers::default(), is_orphan))
+    };
     // All that had passed were counted, and rosters have been told so.
     let payrolls = old.open.values().filter(|open| is_a_rosters(open)).map(|open| open.id);
     let unmarked = old.scheduled.iter().map(|passed| passed.id).chain(payrolls).collect();
@@ -32,7 +39,8 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
     };
     for open in old.open.values() {
         if !may_be_outdated(ledger, open) && governance.seat_in_doubt(&open.motion).is_none() {
-            governance.open.insert(place_of(&open.motion), motion(open));
+            let open = motion(open);
+            governance.open.insert(open.place(), open);
         }
     }
     governance
@@ -43,14 +51,45 @@ fn is_a_rosters(open: &old::OpenMotion) -> bool {
     open.motion.expiry().is_some()
 }
 
-/// Whether it is older than the tenure of a seat that it names, or has new rules from before protocol 5,
-/// which did not ask what they were made from. An operator's counts began at its seating or with that protocol.
+/// Protocols before 5 did not ask what new rules were made from.
 fn may_be_outdated(ledger: &Inheritance, open: &old::OpenMotion) -> bool {
-    let since_us = |seat: ValidatorId| ledger.roster.validators[usize::from(seat)].service.since_us;
-    let first_us = ledger.seats.ids().map(since_us).min().unwrap_or(0);
-    let is_older = |time_us| !is_a_rosters(open) && open.expires_us <= time_us + OPEN_FOR_US;
-    let seats = open.motion.changes.iter().filter_map(Change::validator);
-    let mut tenures_us = seats.filter(|&seat| ledger.seats.contains(seat)).map(since_us);
-    tenures_us.any(|time_us| time_us > first_us && is_older(time_us))
-        || (open.motion.new_rules().is_some() && is_older(first_us))
+    let changes = || open.motion.changes.iter();
+    changes().filter_map(Change::validator).any(|seat| predates_tenure(ledger, open, seat))
+        || (open.motion.new_rules().is_some() && is_older(open, protocol_5_began_us(ledger)))
+        || changes().any(|change| may_undo_a_newer(ledger, change))
+}
+
+/// An operator's counts began at its seating or with protocol 5.
+fn since_us(ledger: &Inheritance, seat: ValidatorId) -> u64 {
+    ledger.roster.validators[usize::from(seat)].service.since_us
+}
+
+fn protocol_5_began_us(ledger: &Inheritance) -> u64 {
+    ledger.seats.ids().map(|seat| since_us(ledger, seat)).min().unwrap_or(0)
+}
+
+fn is_older(open: &old::OpenMotion, time_us: u64) -> bool {
+    !is_a_rosters(open) && open.expires_us <= time_us + OPEN_FOR_US
+}
+
+fn predates_tenure(ledger: &Inheritance, open: &old::OpenMotion, seat: ValidatorId) -> bool {
+    let seated_us = ledger.seats.contains(seat).then(|| since_us(ledger, seat));
+    seated_us.is_some_and(|us| us > protocol_5_began_us(ledger) && is_older(open, us))
+}
+
+/// No earlier protocol dropped a motion for a key or an address when another passed, or kept the time of that.
+fn may_undo_a_newer(ledger: &Inheritance, change: &Change) -> bool {
+    let old = &ledger.governance;
+    let may_have_ended_an_era = old.ticket_seed.is_some() || old.owed_change.is_some();
+    let may_have_changed = match *change {
+        Change::Keys { .. } | Change::Address { .. } => may_have_ended_an_era,
+        Change::Producer { shard, .. } => {
+            let shard = ledger.blocks.shards.get(usize::from(shard));
+            let shard = shard.map(|old| recode::<Shard>(&(old, Lapsing::default())));
+            shard.is_some_and(|it| it.has_changed_key())
+        }
+        _ => return false,
+    };
+    let coming = old.scheduled.iter().flat_map(|passed| &passed.motion.changes);
+    may_have_changed || Altered::by(coming).upsets(change)
 }

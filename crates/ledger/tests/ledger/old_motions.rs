@@ -1,17 +1,17 @@
 //! Motions that an earlier protocol left open.
 
 use crate::{
-    changes::{approvals, keys},
+    changes::{approvals, keys, moved},
     harness::*,
     stakes::stake,
 };
-use lattice_frozen::{FrozenLedger, inheritance::OpenMotion};
+use lattice_frozen::{FrozenLedger, Inheritance, inheritance::OpenMotion};
 use lattice_ledger::Ledger;
 use lattice_protocol::*;
 use std::sync::Arc;
 
 /// The network came to protocol 5 at second 100, and seat 3 changed hands at second 200.
-fn inherit(changes: Vec<Change>, logged_s: u64) -> Ledger {
+fn left_open(changes: Vec<Change>, logged_s: u64) -> Inheritance {
     let genesis = Genesis { version: 5, ..Genesis::for_test(0, rules(4, 1, 1), |_| String::new()) };
     let mut old = FrozenLedger::genesis(&genesis).unwrap().inheritance();
     for (validator, since_s) in old.roster.validators.iter_mut().zip([100, 100, 100, 200]) {
@@ -23,7 +23,37 @@ fn inherit(changes: Vec<Change>, logged_s: u64) -> Ledger {
     let open =
         OpenMotion { id: motion.id(), motion, approvals, expires_us, arrived, approved_height };
     Arc::make_mut(&mut old.governance).open.insert(0, open);
-    old.into()
+    old
+}
+
+fn inherit(changes: Vec<Change>, logged_s: u64) -> Ledger {
+    left_open(changes, logged_s).into()
+}
+
+#[test]
+fn one_that_could_bring_back_a_replaced_key_or_address_is_dropped() {
+    let producer = |nth| Change::Producer { shard: 0, key: HexBytes([nth; 32]) };
+    for (stale, newer) in
+        [(producer(1), producer(2)), (keys(2, 0), keys(2, 1)), (moved(2), moved(2))]
+    {
+        let is_kept = |passed: Option<Change>, is_newer_in_force: bool| {
+            let mut old = left_open(vec![stale.clone()], 300);
+            if is_newer_in_force {
+                // No block is remembered, all slots but one are free, and the key must leave a sixteenth.
+                let shard = (0u8, vec![(1u32, u32::MAX - 1)], u64::from(u32::MAX) / 16);
+                old.blocks.shards[0] = postcard::from_bytes(&postcard::to_stdvec(&shard).unwrap()).unwrap();
+            }
+            let governance = Arc::make_mut(&mut old.governance);
+            governance.ticket_seed = is_newer_in_force.then(Digest::default);
+            let motion = |change| Motion { validator: 1, serial: 0, changes: vec![change] };
+            let scheduled = Vec::from_iter(passed.map(motion).map(|it| (64u64, it.id(), it)));
+            governance.scheduled =
+                postcard::from_bytes(&postcard::to_stdvec(&scheduled).unwrap()).unwrap();
+            Ledger::from(old).open_motions().count() == 1
+        };
+        assert!(!is_kept(Some(newer), false) && !is_kept(None, true), "{stale:?}");
+        assert!(is_kept(Some(keys(1, 1)), false), "{stale:?}");
+    }
 }
 
 #[test]

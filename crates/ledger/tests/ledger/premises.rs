@@ -1,7 +1,7 @@
 //! No motion counts once a thing that it was made for has changed, or is about to (G3).
 
 use crate::{
-    changes::{approvals, keys, moved, propose, seat},
+    changes::{approvals, arrivals, keys, moved, propose, seat},
     harness::*,
     seats::{add_as, vacate},
     stakes::stake,
@@ -140,4 +140,28 @@ fn a_seats_own_move_drops_a_motion_that_only_moves_it_elsewhere() {
     propose(&mut net, 1, &[change(Kind::Address, 0, 2)]).unwrap();
     propose(&mut net, 5, &[moved(5)]).unwrap();
     assert_eq!(net.ledger.open_motions().count(), 0);
+}
+
+#[test]
+fn a_successor_can_neither_withdraw_nor_replace_its_predecessors_approved_motion() {
+    for changes in [vec![seat(5, 5)], vec![vacate(5)]] {
+        let mut net = Net::new(10, 1, 2);
+        let old = propose(&mut net, 0, &changes).unwrap();
+        net.ledger.govern(1, &approvals(&old, 0..10));
+        net.agree(1, &[seat(0, 0)]);
+        net.ledger.govern(64, &[]);
+
+        let replaces = old.motion().map(Motion::id);
+        let withdrawal = Proposal { replaces, ..net.ledger.proposal(0, Vec::new()) };
+        assert!(net.ledger.wants_petition(&signed(withdrawal).into()).is_err());
+        assert!(propose(&mut net, 0, &[]).is_err());
+        for (own, count) in [(vec![moved(1)], 2), (vec![], 1)] {
+            propose(&mut net, 0, &own).unwrap();
+            assert_eq!(net.ledger.open_motions().count(), count);
+        }
+        net.ledger.govern(1, &arrivals(&old));
+        net.call_roll(48);
+        [63, 64].into_iter().for_each(|height| _ = net.ledger.govern(height, &[]));
+        assert_eq!(net.ledger.handover(), Some(&changes[..]));
+    }
 }

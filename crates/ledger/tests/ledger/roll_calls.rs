@@ -56,16 +56,29 @@ fn nothing_that_others_can_send_for_a_dead_node_answers() {
     assert_eq!(net.obstacle(), Some(Obstacle::Absent(vec![4, 5])));
 }
 
-#[test]
-#[should_panic(expected = "no quorum is left")]
-fn known_issue_a_death_just_after_the_roll_call_stops_the_vacating() {
+/// Validator 4 answers the roll call, and leaders skip it from this height on.
+fn seats_left_if_it_is_skipped(from: u64, is_alive: bool) -> usize {
     let mut net = network();
     net.agree(0, &[vacate(3)]);
     net.call_roll(48);
-    net.skipped.push(4);
     for height in 49..=64 {
-        net.wait(1);
+        net.skipped.extend((height == from).then_some(4));
+        net.greet((is_alive && net.ledger.owes_hello(4)).then_some(4));
         net.ledger.govern(height, &[]);
     }
-    assert_eq!(net.ledger.seats().count(), 6, "no quorum is left");
+    net.ledger.seats().count()
+}
+
+#[test]
+fn one_whom_leaders_begin_to_skip_after_its_answer_must_answer_again() {
+    for from in 49..=56 {
+        assert_eq!([false, true].map(|it| seats_left_if_it_is_skipped(from, it)), [6, 5], "{from}");
+    }
+}
+
+/// Any roll call has a last answer, and its author can die after that.
+#[test]
+#[should_panic(expected = "no quorum is left")]
+fn known_issue_a_death_just_after_the_roll_call_stops_the_vacating() {
+    assert_eq!(seats_left_if_it_is_skipped(64, false), 6, "no quorum is left");
 }
