@@ -85,7 +85,7 @@ fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<
 }
 
 /// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
-fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+pub(crate) fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
     now_us >= (open.logged_us + long_silence_us(rules)).max(open.answered_us + PATIENCE_US)
         && (open.polled_us.is_some() || open.count_votes(Vote::is_against) > rules.faulty())
         && are_the_silent_gone(rules, roster, open, now_us)

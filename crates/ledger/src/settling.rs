@@ -1,11 +1,14 @@
 //! A block's steps from its votes to a dispute: backing, class, opening and band (B2, N2 to N4, D1).
 
 use crate::{
-    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, band, class,
-    closing, margins,
+    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, SECOND_US, Vote, band,
+    class, closing, margins,
 };
 use lattice_protocol::{BlockRef, Evidence, Role, Rules, ValidatorId};
 use lattice_rules::Claim;
+
+/// A window that no lane may yet have the data for ends no sooner than the default one would.
+const LEAST_UNANSWERED_AGE_US: u64 = 47 * SECOND_US;
 
 impl Ledger {
     /// Takes every step that the block's votes allow.
@@ -71,11 +74,19 @@ impl Ledger {
         let is_contested = contester.is_some() || open.dispute().is_some();
         let Some(class) = class::of(rules, &self.roster, open, is_contested, now_us) else {
             // P3: an objection must get its window even if no class will come.
-            if let Some(opener) = contester.filter(|_| now_us >= open.answered_us + PATIENCE_US) {
+            let is_time = now_us >= open.answered_us + PATIENCE_US
+                && now_us + rules.window_us >= open.logged_us + LEAST_UNANSWERED_AGE_US;
+            if let Some(opener) = contester.filter(|_| is_time) {
                 self.take_up_objections(rules, block, opener, effects);
             }
             return;
         };
+        if class == Class::Bad
+            && open.count_votes(Vote::is_against) <= rules.faulty()
+            && class::is_deserted(rules, &self.roster, open, now_us)
+        {
+            effects.deserted.push(*block);
+        }
         let (backers, opener) = match class {
             // It is short without a margin.
             Class::Short if open.backers.is_empty() => {
@@ -176,6 +187,7 @@ impl Ledger {
         if band.is_some() || open.phase != Phase::Disputed(dispute) {
             let open = self.blocks.get_mut(block);
             (open.band, open.phase) = (band, Phase::Disputed(dispute));
+            open.banded_us = band.map(|_| now_us);
         }
     }
 

@@ -41,7 +41,8 @@ fn one_that_could_bring_back_a_replaced_key_or_address_is_dropped() {
             if is_newer_in_force {
                 // No block is remembered, all slots but one are free, and the key must leave a sixteenth.
                 let shard = (0u8, vec![(1u32, u32::MAX - 1)], u64::from(u32::MAX) / 16);
-                old.blocks.shards[0] = postcard::from_bytes(&postcard::to_stdvec(&shard).unwrap()).unwrap();
+                old.blocks.shards[0] =
+                    postcard::from_bytes(&postcard::to_stdvec(&shard).unwrap()).unwrap();
             }
             let governance = Arc::make_mut(&mut old.governance);
             governance.ticket_seed = is_newer_in_force.then(Digest::default);
