@@ -12,7 +12,6 @@ pub struct Listening {
     since: Option<Instant>,
     /// The peers that have their own records.
     present: BTreeMap<ValidatorId, Presence>,
-    last_answer: Option<Instant>,
     pub is_over: bool,
 }
 
@@ -29,24 +28,21 @@ impl Presence {
 }
 
 impl Listening {
-    /// A peer that has vouched is asked in about one of `rounds_apart` rounds.
-    pub fn note_answer(
-        &mut self,
-        peer: ValidatorId,
-        credence: Credence,
-        rounds_apart: u32,
-        now: Instant,
-    ) {
-        // Someone is asked in every round, so a silence of all is an outage among any number.
-        if self.last_answer.replace(now).is_some_and(|last| now - last > AWAY_AFTER) {
-            self.present.retain(|_, it| it.due.is_none());
-        }
+    pub fn note_answer(&mut self, peer: ValidatorId, credence: Credence, now: Instant) {
         let stayed = self.present.remove(&peer).filter(|it| it.lasts(now));
         if credence.has_own_record() {
-            let patience = if credence == Credence::Listening { 1 } else { rounds_apart };
-            let due = (!credence.has_joined()).then_some(now + AWAY_AFTER * patience);
+            let due = (!credence.has_joined()).then_some(now + AWAY_AFTER);
             self.present.insert(peer, Presence { since: stayed.map_or(now, |it| it.since), due });
         }
+    }
+
+    /// Whether it must answer again soon, or will count as away.
+    pub fn is_fading(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.present.get(&peer).is_some_and(|it| !it.lasts(now + AWAY_AFTER / 2))
+    }
+
+    pub fn forget_answers(&mut self) {
+        self.present.clear();
     }
 
     pub fn begin_no_sooner_than(&mut self, asked_at: Instant) {
