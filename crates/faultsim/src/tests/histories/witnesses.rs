@@ -291,12 +291,21 @@ fn a_witness_at_such_an_address_need_be_up_for_only_a_second() {
     story.restart(&[FOURTH], Reset, 0).assert_they_wait(0);
 }
 
-/// Nothing is left that is signed under keys which the three know.
+/// Only its journal has anything that is signed under keys which the three know.
 #[test]
-#[should_panic(expected = "fork")]
-fn known_issue_a_witness_without_handovers_or_record_is_heeded_two_eras_ahead() {
+fn a_witness_without_handovers_or_record_is_heeded_two_eras_ahead() {
     let story =
         Story::new().pass(10).back_up(&THREE).change(&[Rotate(1, 0)]).change(&[Rotate(0, 0)]);
     let story = story.stop(&ALL).pass(1).lose_handovers().restart(&[FOURTH], LostRecord, 0);
+    story.go_back().assert_they_wait(2);
+}
+
+/// It has fetched both handovers at once, and so was never in the era between.
+#[test]
+fn so_is_one_that_was_down_as_those_eras_ended() {
+    let story = Story::new().pass(10).back_up(&THREE).stop(&[FOURTH]);
+    let story = story.change(&[Move(0)]).change(&[Rotate(1, 0)]).restart(&[FOURTH], Kill, 0);
+    let story = story.pass(10).stop(&[2]).pass(20).stop(&ALL).pass(1);
+    let story = story.then(Fault::EmptyBesideRecord(FOURTH)).restart(&[FOURTH], EmptyFolder, 0);
     story.go_back().assert_they_wait(2);
 }
