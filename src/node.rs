@@ -11,22 +11,24 @@ use crate::{
     worker::{self, Placement},
 };
 use anyhow::{Context, anyhow, ensure};
-use lattice_api::client::Client;
+use lattice_api::{client::Client, hear_followers_without_a_seat};
 use lattice_execution::{CpuShare, Executor, Isolated, spawn, spawn_isolated};
 use lattice_link::UdpSocket;
-use lattice_node::{Node, Setup, check_history, find_seat, stored_succession};
+use lattice_node::{Node, Setup, check_history, find_seat_beside_clients, stored_succession};
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
     DataFile, Disk, FolderDisk, Known, NO_SEAT, Owner, SigningFile, StoredSuccession, label_folder,
 };
 use std::{
+    future::pending,
     io::{self, Write},
-    net::{SocketAddr, TcpListener, ToSocketAddrs},
+    net::{SocketAddr, ToSocketAddrs},
     path::Path,
     process::ExitCode,
-    sync::Arc,
+    sync::{Arc, mpsc},
 };
+use tokio::net::TcpListener;
 
 /// Reports that the lanes may have ready before the node has signed any.
 const LANE_OUTPUTS: usize = 256;
@@ -124,25 +126,43 @@ pub fn run<E: Executor>(
         tracing::info!(data = %data.display(), signing_record = %record, "opened");
         let mut socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         let key = secret.signing_key();
-        if StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?
-            .seat_of(&key)
-            .is_none()
-        {
-            // These are needed only with the seat, and by then the seat's last holder is out.
+        let stored = StoredSuccession::open_with_copy(committee.clone(), disk.clone(), &*signing)?;
+        let (known, is_seated) = (stored.current().clone(), stored.seat_of(&key).is_some());
+        drop(stored);
+        let mut listener = None;
+        if !is_seated {
+            // It is needed only with the seat, and by then the seat's last holder is out.
             if let Placement::Worker = placement {
                 Isolated::start(worker::commands(logs)?).map_err(io::Error::other)?;
             }
             let api = config.api;
-            TcpListener::bind(api).with_context(|| format!("cannot serve HTTP on {api}"))?;
+            let bound = TcpListener::bind(api).await;
+            listener = Some(bound.with_context(|| format!("cannot serve HTTP on {api}"))?);
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
+        let (heard, shown) = mpsc::channel();
+        let hearing = async move {
+            let Some(listener) = listener else { return pending().await };
+            hear_followers_without_a_seat(listener, known, move |news| _ = heard.send(news)).await
+        };
         let mut seek = async |secret: &Secret| {
             let (folder, record) = (disk.clone(), signing.clone());
-            find_seat(&committee, secret, folder, record, &mut *socket, rand::random()).await
+            let shown = || shown.try_recv().ok().map(|it| (it.handovers, it.finality));
+            find_seat_beside_clients(
+                &committee,
+                secret,
+                folder,
+                record,
+                &mut *socket,
+                shown,
+                rand::random(),
+            )
+            .await
         };
         let sought = tokio::select! {
             found = seek(&secret) => Ok(found?),
             spare = seated_spare(&secrets[1..], &committee, disk.clone()) => Err(spare),
+            never = hearing => match never {},
         };
         let (found, secret) = match sought {
             Ok(found) => (found, secret),

@@ -172,7 +172,10 @@ impl fmt::Display for Overview {
         if self.status.is_follower() {
             return write_follower(f, &self.status, state);
         }
-        writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?;
+        match *validator {
+            lattice_store::NO_SEAT => writeln!(f, "validator  without a seat")?,
+            _ => writeln!(f, "validator  {validator} of {}, {state}", rules.validators)?,
+        }
         writeln!(f, "network    {name:?} {network}")?;
         let Status { era, pending_motions, version, .. } = &self.status;
         writeln!(f, "release    {version}")?;

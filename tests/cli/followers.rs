@@ -3,6 +3,7 @@
 use crate::{
     LATTICE,
     released::{start_nodes, trust_three, unpack},
+    reset::Running,
     restores::Homes,
     setup::network,
 };
@@ -194,19 +195,51 @@ async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
 
 /// All may be back on snapshots from before it had its seat, and only its follower can show that.
 #[tokio::test]
-#[should_panic(expected = "no proof can get in")]
-async fn known_issue_a_node_that_waits_for_its_seat_hears_its_followers() {
-    let (homes, newcomer) = (Homes::new(), 6);
-    let (address, flags) = (homes.address(newcomer), homes.flags(newcomer));
-    homes.shell(&format!("mkdir {newcomer}"));
-    homes.folder.run(&format!("keygen {newcomer}/v --address {address}"), 0);
-    let mut command = Command::new(LATTICE);
-    command.args(format!("node {flags} --join --listen {address}").split(' '));
-    command.current_dir(&homes.folder.0).stderr(File::create(homes.folder.path("log6")).unwrap());
-    let _node = crate::reset::Running(command.spawn().unwrap());
-    let waits =
-        async |_: &Client| Some(homes.folder.read("log6").contains("waiting for validators"));
-    homes.until(newcomer, waits).await;
-    let answers = homes.until(newcomer, async |api| Some(api.status().await.is_ok()));
-    tokio::time::timeout(Duration::from_secs(5), answers).await.expect("no proof can get in");
+async fn a_node_that_waits_for_its_seat_hears_its_followers() {
+    const NEWCOMER: usize = 6;
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let (address, flags) = (homes.address(NEWCOMER), homes.flags(NEWCOMER));
+    homes.shell("mkdir 6");
+    homes.folder.run(&format!("keygen 6/v --address {address}"), 0);
+    let join = |homes: &Homes| {
+        let (mut command, log) = (Command::new(LATTICE), homes.folder.path("log6"));
+        command.args(format!("node {flags} --join --listen {address}").split(' '));
+        command.current_dir(&homes.folder.0).stderr(File::create(log).unwrap());
+        Running(command.spawn().unwrap())
+    };
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2 3 6; do mv $n old$n; cp -a old$n $n; done");
+    (0..4).for_each(|node| homes.trust(node));
+    let (newcomer, _follower) = (join(&homes), Follower::start(&homes, NEAR, &[NEWCOMER]));
+    homes.until(NEWCOMER, async |api| Some(api.status().await.is_ok())).await;
+    homes.folder.says(&format!("status --node {address}"), 1, "validator  without a seat");
+    homes.until(0, async |api| Some(api.status().await.ok()?.ready)).await;
+    for node in 0..3 {
+        let to = homes.address(0);
+        homes
+            .folder
+            .run(&format!("propose --add-seat 4=6/v.pub --key {node}/v.key --node {to}"), 0);
+    }
+    homes.until(NEAR, async |api| Some(api.status().await.ok()?.era == 1)).await;
+    drop(newcomer);
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2 3 6; do rm -r $n; mv old$n $n; done");
+
+    let _newcomer = join(&homes);
+    (0..4).for_each(|node| homes.start(node));
+    assert_that_all_stop(&homes).await;
+}
+
+async fn assert_that_all_stop(homes: &Homes) {
+    for node in 0..4 {
+        let has_stopped = async |api: &Client| {
+            let status = api.status().await.ok()?;
+            assert!(!status.ready, "validator {node} has gone on");
+            let is_exposed = |it| homes.folder.read(&format!("log{it}")).contains("lacks a vote");
+            let waits = matches!(status.wait?, Wait::Intact { .. } | Wait::History { .. });
+            Some(waits && (0..4).filter(|&it| is_exposed(it)).count() >= 2)
+        };
+        homes.until(node, has_stopped).await;
+    }
 }

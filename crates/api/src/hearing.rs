@@ -1,5 +1,5 @@
-//! What a node serves while it does not know which release to run (`docs/upgrades.md`): just enough
-//! for a follower to show it the handovers that it lacks.
+//! What a node serves while it lacks its seat, or does not know which release to run: just enough for
+//! a follower to show it how far the log had come (`docs/recovery.md`, rule T6).
 
 use crate::{
     Submission,
@@ -15,19 +15,26 @@ use axum::{
     routing::{get, post},
 };
 use lattice_protocol::{Committee, Handover, ValidatorId};
-use std::{sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::watch};
+use lattice_store::NO_SEAT;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    net::TcpListener,
+    sync::{Mutex, Notify},
+};
 
-const WHY: &str = "the node is asking whether the network has switched to its release";
+const LACKS_A_RELEASE: &str = "the node takes no part until it knows which release has a quorum. If \
+    that lasts, either more operators must install this release, or those who have must all start it \
+    with --previous";
+const LACKS_A_SEAT: &str = "the node is waiting for validators to give its key a seat";
 /// A false proof keeps its connection this long, which bounds the checks that one client can cause.
 const REST_AFTER_LIE: Duration = Duration::from_secs(1);
 
-#[derive(Clone)]
 struct Hearing {
     me: ValidatorId,
-    is_sought: Arc<dyn Fn(&Handover) -> bool + Send + Sync>,
-    /// As far as it has been shown, and whether the sought one was on the way.
-    known: watch::Sender<(Arc<Committee>, bool)>,
+    why: &'static str,
+    take_news: Box<dyn Fn(Testimony) + Send + Sync>,
+    /// The committee and the view that proofs have led to.
+    known: Mutex<(Arc<Committee>, u64)>,
 }
 
 /// Returns once a client has proved such a handover after `committee`.
@@ -36,35 +43,66 @@ pub async fn hear_followers(
     (me, committee): (ValidatorId, Arc<Committee>),
     is_sought: impl Fn(&Handover) -> bool + Send + Sync + 'static,
 ) {
-    let (known, mut shown) = watch::channel((committee, false));
-    let routes = Router::new()
-        .route("/v1/proofs", post(take_proof))
-        .route("/v1/status", get(async |State(it)| Json(status(&it))))
-        .route("/health", get(async |State(it)| HealthReport::from(status(&it))))
-        .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
-        .fallback(async || ErrorCode::CatchingUp.because(WHY))
-        // Its client's next request must reach the node that then has the port.
-        .layer(map_response(async |response: Response| ([(CONNECTION, "close")], response)))
-        .with_state(Hearing { me, is_sought: Arc::new(is_sought), known });
+    let found = Arc::new(Notify::new());
+    let finder = found.clone();
+    let take_news = Box::new(move |news: Testimony| {
+        if news.handovers.iter().any(&is_sought) {
+            finder.notify_one();
+        }
+    });
+    let hearing = Hearing { me, why: LACKS_A_RELEASE, take_news, known: (committee, 0).into() };
     tokio::select! {
-        _ = shown.wait_for(|&(_, is_found)| is_found) => {}
-        never = crate::serve(listener, routes) => match never {},
+        () = found.notified() => {}
+        never = hearing.serve(listener) => match never {},
     }
 }
 
-fn status(hearing: &Hearing) -> Status {
-    let committee = hearing.known.borrow().0.clone();
-    Status { warnings: vec![WHY.into()], ..Status::bare(hearing.me, &committee, &committee) }
+/// Gives `take_news` whatever clients prove after `committee`, each part once and in order.
+pub async fn hear_followers_without_a_seat(
+    listener: TcpListener,
+    committee: Arc<Committee>,
+    take_news: impl Fn(Testimony) + Send + Sync + 'static,
+) -> Infallible {
+    let (take_news, known) = (Box::new(take_news), (committee, 0).into());
+    Hearing { me: NO_SEAT, why: LACKS_A_SEAT, take_news, known }.serve(listener).await
+}
+
+impl Hearing {
+    async fn serve(self, listener: TcpListener) -> Infallible {
+        let routes = Router::new()
+            .route("/v1/proofs", post(take_proof))
+            .route("/v1/status", get(async |it| Json(status(it).await)))
+            .route("/health", get(async |it| HealthReport::from(status(it).await)))
+            .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
+            .fallback(async move || ErrorCode::CatchingUp.because(self.why))
+            // Its client's next request must reach the node that then has the port.
+            .layer(map_response(async |response: Response| ([(CONNECTION, "close")], response)))
+            .with_state(Arc::new(self));
+        crate::serve(listener, routes).await
+    }
+}
+
+async fn status(State(hearing): State<Arc<Hearing>>) -> Status {
+    let committee = hearing.known.lock().await.0.clone();
+    Status {
+        warnings: vec![hearing.why.into()],
+        ..Status::bare(hearing.me, &committee, &committee)
+    }
 }
 
 async fn take_proof(
-    State(hearing): State<Hearing>,
+    State(hearing): State<Arc<Hearing>>,
     Submission(testimony): Submission<Testimony>,
 ) -> Result<Json<TestimonyReceipt>, ErrorBody> {
-    let (mut committee, was_found) = hearing.known.borrow().clone();
-    let (news, receipt) = Testimony { finality: None, ..testimony }.news(&mut committee, 0);
-    let is_found = was_found || news.handovers.iter().any(&*hearing.is_sought);
-    hearing.known.send_replace((committee, is_found));
+    let receipt = {
+        let (committee, view) = &mut *hearing.known.lock().await;
+        let (news, receipt) = testimony.news(committee, *view);
+        *view = news.finality.as_ref().map_or(*view, |it| it.header.view);
+        if !news.is_empty() {
+            (hearing.take_news)(news);
+        }
+        receipt
+    };
     if receipt.is_err() {
         tokio::time::sleep(REST_AFTER_LIE).await;
     }

@@ -51,7 +51,7 @@ pub use message::{Fetch, Fetched, Item, Message, Piece, Tap};
 pub use node::{Node, Setup, start};
 pub use outdated::{Outdated, THIS_RELEASE};
 pub use roster_state::RosterState;
-pub use seat::{FoundSeat, Keyring, find_seat, stored_succession};
+pub use seat::{FoundSeat, Keyring, find_seat, find_seat_beside_clients, stored_succession};
 pub use storage::{
     Begun, Incomplete, begin_log, has_begun_in, has_followed, init_record, reset, trust,
     trust_record,

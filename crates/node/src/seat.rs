@@ -2,7 +2,7 @@
 
 use crate::{
     Node, NodeError,
-    courier::Courier,
+    courier::{Courier, Testimony},
     histories::certificates_in,
     reception::Newcomer,
     record::Record,
@@ -10,7 +10,9 @@ use crate::{
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
-use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId, era_of};
+use lattice_protocol::{
+    Committee, Digest, Finality, Handover, Identity, Secret, ValidatorId, era_of,
+};
 use lattice_store::{
     Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError, StoredSuccession,
 };
@@ -78,6 +80,19 @@ pub async fn find_seat(
     socket: &mut dyn Socket,
     seed: [u8; 32],
 ) -> Result<FoundSeat, NodeError> {
+    find_seat_beside_clients(genesis, secret, disk, signing, socket, || None, seed).await
+}
+
+/// [`find_seat`], which also takes what clients have proved, checked as for [`crate::Handle::witness`].
+pub async fn find_seat_beside_clients(
+    genesis: &Arc<Committee>,
+    secret: &Secret,
+    disk: Arc<dyn Disk>,
+    signing: Arc<dyn SigningDisk>,
+    socket: &mut dyn Socket,
+    mut shown_by_clients: impl FnMut() -> Option<(Vec<Handover>, Option<Finality>)>,
+    seed: [u8; 32],
+) -> Result<FoundSeat, NodeError> {
     let succession = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &*signing)?;
     if !succession.has_copy() {
         tracing::warn!(
@@ -101,6 +116,9 @@ pub async fn find_seat(
     let mut next_call = Instant::now();
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
     loop {
+        while let Some((handovers, finality)) = shown_by_clients() {
+            courier.hear(Testimony { handovers, finality });
+        }
         let now = Instant::now();
         if let Some(known) = courier.settled(now)?
             && let Some(me) = known.seat_of(&key)

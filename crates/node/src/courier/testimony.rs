@@ -6,8 +6,8 @@ use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, VoteKind};
 
 pub struct Testimony {
-    handovers: Vec<Handover>,
-    finality: Option<Finality>,
+    pub(crate) handovers: Vec<Handover>,
+    pub(crate) finality: Option<Finality>,
 }
 
 impl Testimony {
@@ -37,7 +37,9 @@ impl Handle {
 
 impl Courier {
     /// Peers then get it with the answers to their calls and questions, as they would a validator's.
-    pub fn hear(&mut self, Testimony { handovers, finality }: Testimony) {
+    pub fn hear(&mut self, Testimony { mut handovers, finality }: Testimony) {
+        // Peers may have given it the first ones since the check.
+        handovers.retain(|it| it.era() >= self.era());
         self.intake.take_checked(handovers);
         if let Some(Finality { header, parent_view, certificate }) = finality {
             let ballot =

@@ -309,3 +309,12 @@ fn so_is_one_that_was_down_as_those_eras_ended() {
     let story = story.then(Fault::EmptyBesideRecord(FOURTH)).restart(&[FOURTH], EmptyFolder, 0);
     story.go_back().assert_they_wait(2);
 }
+
+/// The fourth has followed no log since before the snapshots, and the three hear no client.
+#[test]
+fn a_node_without_its_key_passes_on_a_clients_proof() {
+    let story = Story::new().pass(10).change(&[Rotate(3, 0)]);
+    let story = story.then(Fault::Keys(FOURTH, KeyFiles::OnlyFirst)).restart(&[FOURTH], Kill, 0);
+    let story = story.pass(5).back_up(&THREE).pass(20).go_back().pass(15);
+    story.then(Fault::Testify(FOURTH)).assert_they_wait(1);
+}
