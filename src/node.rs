@@ -53,6 +53,10 @@ pub struct Args {
     /// Check the settings, the key and the genesis, print the settings as TOML, and change nothing
     #[arg(long)]
     print_config: bool,
+    /// State that no node has run under this genesis file, so that the log begins as soon as all are
+    /// up, and not after 30 s. Never put it into a start script
+    #[arg(long, env = "LATTICE_FIRST_START")]
+    first_start: bool,
     #[command(flatten)]
     upgrade: upgrade::Args,
     #[command(flatten)]
@@ -103,6 +107,7 @@ pub fn run<E: Executor>(
         return Ok(ExitCode::SUCCESS);
     };
 
+    process.is_first_start = args.first_start;
     let (lanes, cores) = (config.lanes.get(), std::thread::available_parallelism()?.get());
     if lanes > cores {
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");

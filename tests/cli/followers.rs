@@ -199,15 +199,11 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     const NEWCOMER: usize = 6;
     let mut homes = Homes::started();
     homes.decide(1).await;
-    let (address, flags) = (homes.address(NEWCOMER), homes.flags(NEWCOMER));
+    let address = homes.address(NEWCOMER);
     homes.shell("mkdir 6");
     homes.folder.run(&format!("keygen 6/v --address {address}"), 0);
-    let join = |homes: &Homes| {
-        let (mut command, log) = (Command::new(LATTICE), homes.folder.path("log6"));
-        command.args(format!("node {flags} --join --listen {address}").split(' '));
-        command.current_dir(&homes.folder.0).stderr(File::create(log).unwrap());
-        Running(command.spawn().unwrap())
-    };
+    let join =
+        |homes: &Homes| start_node(homes, NEWCOMER, &["--join", "--listen", &address.to_string()]);
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("for n in 0 1 2 3 6; do mv $n old$n; cp -a old$n $n; done");
     (0..4).for_each(|node| homes.trust(node));
@@ -215,11 +211,12 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     homes.until(NEWCOMER, async |api| Some(api.status().await.is_ok())).await;
     homes.folder.says(&format!("status --node {address}"), 1, "validator  without a seat");
     homes.until(0, async |api| Some(api.status().await.ok()?.ready)).await;
-    for node in 0..3 {
-        let to = homes.address(0);
-        homes
-            .folder
-            .run(&format!("propose --add-seat 4=6/v.pub --key {node}/v.key --node {to}"), 0);
+    let to = homes.address(0);
+    let mut shown =
+        homes.folder.json(&format!("propose --add-seat 4=6/v.pub --key 0/v.key --node {to}"), 0);
+    let id = serde_json::from_value::<Motion>(shown["motion"].take()).unwrap().id();
+    for by in 1..3 {
+        homes.folder.run(&format!("approve {id} --key {by}/v.key --node {to}"), 0);
     }
     homes.until(NEAR, async |api| Some(api.status().await.ok()?.era == 1)).await;
     drop(newcomer);
@@ -229,6 +226,31 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     let _newcomer = join(&homes);
     (0..4).for_each(|node| homes.start(node));
     assert_that_all_stop(&homes).await;
+}
+
+/// Their files are then as in images from just after the first `init`.
+#[tokio::test]
+async fn a_follower_stops_validators_that_are_all_back_before_their_first_votes() {
+    let mut homes = Homes::new();
+    homes.shell("for n in 0 1 2 3; do cp -a $n old$n; done");
+    (0..4).for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start_with(node, &["--first-start"]));
+    let _follower = Follower::start(&homes, NEAR, &[0]);
+    homes.decide(1).await;
+    homes.until(NEAR, async |api| Some(api.verdict(0, 1).await.ok()?.is_some())).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2 3; do rm -r $n; mv old$n $n; done");
+
+    (0..4).for_each(|node| homes.init(node));
+    let _nodes = [0, 1, 2, 3].map(|node| start_node(&homes, node, &[]));
+    assert_that_all_stop(&homes).await;
+}
+
+fn start_node(homes: &Homes, node: usize, more: &[&str]) -> Running {
+    let (mut command, log) = (Command::new(LATTICE), homes.folder.path(&format!("log{node}")));
+    command.arg("node").args(homes.flags(node).split(' ')).args(more);
+    command.env_remove("LATTICE_FIRST_START").current_dir(&homes.folder.0);
+    Running(command.stderr(File::create(log).unwrap()).spawn().unwrap())
 }
 
 async fn assert_that_all_stop(homes: &Homes) {

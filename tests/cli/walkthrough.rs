@@ -39,7 +39,18 @@ pub fn follow_the_manual_with(bin: &Path, folder: &Folder, extra: &str) -> Strin
 }
 
 fn follow(bin: &Path, most_seconds: u32, folder: &Folder, extra: &str) -> String {
+    follow_after("", bin, most_seconds, folder, extra)
+}
+
+fn follow_after(
+    prelude: &str,
+    bin: &Path,
+    most_seconds: u32,
+    folder: &Folder,
+    extra: &str,
+) -> String {
     let mut steps = shell_blocks("docs/operating.md");
+    steps.insert(0, prelude.into());
     steps.insert(steps.len() - 1, extra.into());
     // The only change: a loopback address of its own, so that the manual's ports are free.
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
@@ -64,7 +75,9 @@ fn follow(bin: &Path, most_seconds: u32, folder: &Folder, extra: &str) -> String
 #[test]
 fn four_operators_get_a_proved_verdict() {
     let folder = Folder::new();
-    let printed = follow_the_manual(&folder, "");
+    // As users do, so the network holds at its first start.
+    let (prelude, bin) = ("unset LATTICE_FIRST_START", Path::new(LATTICE).parent().unwrap());
+    let printed = follow_after(prelude, bin, 300, &folder, "");
     assert!(printed.contains("validator  0 of 4, ready"), "{printed}");
     assert_eq!(printed.matches("shard 0, slot 1: accept (final: ").count(), 2, "{printed}");
     assert!(printed.contains("Validator 2 was not slashed"), "{printed}");

@@ -57,6 +57,8 @@ pub struct Machine {
     pub slow_syncs: (Millis, Millis),
     pub slow_fetching_until: Millis,
     pub has_lost_folder: bool,
+    /// Whether it has gone back to an image from before its first vote.
+    has_begun_again: bool,
     /// Whether a bit has ever flipped on its drive.
     pub has_rotted: bool,
     /// Or its handovers: a node cannot rebuild either from its other files.
@@ -116,6 +118,7 @@ impl Machine {
             slow_syncs,
             slow_fetching_until: 0,
             has_lost_folder: false,
+            has_begun_again: false,
             has_rotted: false,
             verdicts_have_rotted: false,
             has_skipped: false,
@@ -448,7 +451,11 @@ impl Machine {
         Process::start(
             &self.keys,
             &self.load,
-            Operator { found: self.found.take(), ..self.operator() },
+            Operator {
+                found: self.found.take(),
+                claims_first_start: !self.has_begun_again,
+                ..self.operator()
+            },
             self.drive.clone(),
             liar,
             self.rng.random(),
@@ -486,6 +493,7 @@ impl Machine {
             Aftermath::EmptyMachine | Aftermath::BegunAgain => Drive::default(),
         };
         self.has_lost_folder |= aftermath.loses_folder();
+        self.has_begun_again |= matches!(aftermath, Aftermath::BegunAgain);
         match aftermath {
             Aftermath::RestoredMachine | Aftermath::CopiedMachine => {
                 self.keys = self.backup.1.clone()

@@ -112,11 +112,19 @@ pub struct Operator {
     pub secret: Secret,
     pub keyring: Vec<Secret>,
     pub found: Option<FoundSeat>,
+    /// It says that a history of which its node knows nothing has yet to begin.
+    pub claims_first_start: bool,
 }
 
 impl Operator {
     pub fn first(keys: &Keys, seat: ValidatorId) -> Self {
-        Self { seat, secret: keys.secret(seat).clone(), keyring: keys.keyring(seat), found: None }
+        Self {
+            seat,
+            secret: keys.secret(seat).clone(),
+            keyring: keys.keyring(seat),
+            found: None,
+            claims_first_start: true,
+        }
     }
 }
 
@@ -147,7 +155,7 @@ impl Process {
     pub fn start(
         keys: &Keys,
         load: &Load,
-        Operator { seat: me, secret, keyring, found }: Operator,
+        Operator { seat: me, secret, keyring, found, claims_first_start }: Operator,
         drive: Drive,
         liar: Option<Box<dyn Tap>>,
         seed: [u8; 32],
@@ -158,7 +166,7 @@ impl Process {
         let (socket, cable) = MemorySocket::new();
         let (outputs_sender, outputs) = mpsc::channel(64);
         let notebook = Notebook::default();
-        let (handle, node) = lattice_node::start(Setup {
+        let (handle, mut node) = lattice_node::start(Setup {
             committee: keys.committee.clone(),
             secret,
             keyring: Some(Box::new(keyring)),
@@ -171,6 +179,9 @@ impl Process {
             outputs,
             seed,
         })?;
+        if claims_first_start {
+            node.note_first_start();
+        }
         let (applied, node) = (handle.subscribe(), tokio::spawn(node.run()));
         drop(entered);
         // Some nodes have no client, and check finalizations late.

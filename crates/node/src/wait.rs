@@ -81,7 +81,7 @@ impl fmt::Display for Wait {
             Self::Hold { seconds_left } => write!(
                 f,
                 "holding finality back for {seconds_left} s more, since two-thirds of the \
-                 validators have restarted and one that is late may know better. Blocks are being \
+                 validators have just started and one that is late may know better. Blocks are being \
                  checked meanwhile, and there is nothing to do"
             ),
             Self::Key { era } => write!(

@@ -30,6 +30,8 @@ pub struct Process {
     stop: oneshot::Receiver<&'static str>,
     /// The last height that the previous release showed, if this process ran that until the switch.
     pub taken_over_at: Option<u64>,
+    /// See [`lattice_node::Node::note_first_start`].
+    pub is_first_start: bool,
     /// Starts whatever else needs the node.
     pub on_start: Option<Box<dyn FnOnce(Handle) -> io::Result<()>>>,
 }
@@ -39,7 +41,12 @@ impl Process {
     pub fn begin() -> io::Result<Self> {
         ending::exit_on_panic();
         heap::keep_freed_blocks();
-        Ok(Self { stop: ending::watch_signals()?, taken_over_at: None, on_start: None })
+        Ok(Self {
+            stop: ending::watch_signals()?,
+            taken_over_at: None,
+            is_first_start: false,
+            on_start: None,
+        })
     }
 
     /// For what comes before the validator. `None` after SIGTERM or SIGINT.
@@ -86,6 +93,9 @@ impl Process {
             let recovered = handle.settled().finality.as_ref().map(|it| it.header.height);
             if self.taken_over_at.is_some() && recovered >= self.taken_over_at {
                 node.take_over();
+            }
+            if self.is_first_start {
+                node.note_first_start();
             }
             let (validator, network) = (handle.validator(), *handle.committee().id());
             self.on_start.map_or(Ok(()), |start| start(handle.clone()))?;

@@ -88,7 +88,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // The supervisor made these keys itself, so their proofs of possession need no check.
     let genesis: Genesis = files::read_json(&args.run.join(files::GENESIS))?;
     ensure!(genesis.testnet, "a test validator runs only in a test network");
-    lattice_process::run(args.listen, async || {
+    let mut process = lattice_process::Process::begin()?;
+    // No block is submitted before the start, so there is no verdict to lose.
+    process.is_first_start = !args.run.join(files::START).exists();
+    process.run(args.listen, async || {
         let everyone =
             Genesis { validators: members(&plan, &genesis, &args.run)?, ..genesis.clone() };
         let socket = UdpSocket::bind(args.listen, &everyone)?;

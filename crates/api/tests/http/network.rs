@@ -188,7 +188,7 @@ impl Member {
         };
         let (disk, is_hung) = (Arc::new(MemoryDisk::new()), Arc::<AtomicBool>::default());
         let free_gb = Arc::new(AtomicU64::new(VOLUME_GB));
-        let (handle, node) = lattice_node::start(Setup {
+        let (handle, mut node) = lattice_node::start(Setup {
             keyring: None,
             found: None,
             committee: committee.clone(),
@@ -206,6 +206,7 @@ impl Member {
             seed: [me as u8; 32],
         })
         .unwrap();
+        node.note_first_start();
         let listener = TcpListener::bind(ANY_PORT).await.unwrap();
         let address = listener.local_addr().unwrap();
         let router =

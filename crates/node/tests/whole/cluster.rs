@@ -209,7 +209,7 @@ impl Cluster {
         if machine.newcomer.is_none() && machine.signing.read().unwrap().is_empty() {
             begin_log(machine.signing.clone(), self.committee.id(), node as ValidatorId).unwrap();
         }
-        let (handle, running) = lattice_node::start(Setup {
+        let (handle, mut running) = lattice_node::start(Setup {
             committee: self.committee.clone(),
             secret: machine
                 .newcomer
@@ -226,6 +226,7 @@ impl Cluster {
             seed: [self.starts; 32],
         })
         .unwrap();
+        running.note_first_start();
         machine.process = Some((handle, tokio::spawn(running.run())));
     }
 
