@@ -2,7 +2,7 @@
 
 use super::network::{finalize, join_at_once, sent};
 use crate::{
-    Action, Ballot, Batch, CertifiedBallot, Claim, Mark, Message, Replica, SigningRecord,
+    Action, Ballot, Batch, CertifiedBallot, Claim, HoldNote, Mark, Message, Replica, SigningRecord,
     fixtures::{certify, committee, secret, vote},
 };
 use lattice_protocol::{Certificate, Committee, Digest, Header, ValidatorId, VoteKind};
@@ -48,6 +48,8 @@ pub struct Disk {
     pub record: (SigningRecord, Claim),
     pub certificates: Vec<CertifiedBallot>,
     pub marks: Vec<(ValidatorId, Mark)>,
+    /// With the batches that release 0.5.0 journaled.
+    pub released_hold: (Vec<HoldNote>, BTreeSet<Digest>),
 }
 
 pub struct Stage {
@@ -57,7 +59,7 @@ pub struct Stage {
     pub nodes: BTreeMap<ValidatorId, Replica>,
     under_way: Vec<(ValidatorId, ValidatorId, Message)>,
     parents: BTreeMap<Digest, Digest>,
-    lost: Digest,
+    pub lost: Digest,
     began: Instant,
     step: u32,
     /// No message passes between these pairs.
@@ -112,6 +114,7 @@ impl Stage {
                 record: (record, Claim::Own),
                 certificates: vec![certified(finalize(shown))],
                 marks: marked.map(mark).collect(),
+                ..Disk::default()
             });
             if !stage.is_witness(id) {
                 stage.start(id);
@@ -141,7 +144,7 @@ impl Stage {
     }
 
     pub fn start(&mut self, id: ValidatorId) {
-        let (Disk { record, certificates, marks }, now) =
+        let (Disk { record, certificates, marks, released_hold }, now) =
             (&self.disks[usize::from(id)], self.now());
         let seed = Digest::of(&[&id.to_be_bytes(), &self.step.to_be_bytes()]).0;
         let mut replica = Replica::new(
@@ -153,6 +156,7 @@ impl Stage {
             now,
         );
         replica.recall_marks(marks.clone());
+        replica.recall_released_hold(&released_hold.0, released_hold.1.clone());
         replica.set_fit_to_lead(true);
         self.nodes.insert(id, replica);
     }
