@@ -90,7 +90,11 @@ fn under_new_keys_a_lane_votes_again_without_a_new_run() {
     let (votes, ran_us) = (bench.drain(), bench.ran_us);
     assert!(matches!(votes[..], [Output::Reading(..), Output::Pass(..)]));
     for again in [&votes[..], &[]] {
-        bench.lane.observe(Agenda { duties: duties.clone(), keyed_us: 1, ..Agenda::default() });
+        bench.lane.observe(Agenda {
+            duties: duties.clone(),
+            keyed_us: Some(1),
+            ..Agenda::default()
+        });
         assert_eq!((&bench.drain()[..], bench.ran_us), (again, ran_us));
     }
 }

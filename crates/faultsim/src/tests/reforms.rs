@@ -24,6 +24,19 @@ fn a_wiped_machine_that_is_needed_follows_eras_in_which_every_key_has_changed() 
 }
 
 #[test]
+fn exactly_a_quorum_casts_again_the_votes_that_its_rotations_drop() {
+    for seed in 0..3 {
+        let mut plan = plan(4, 50_000, vec![(1000, crash(3, Aftermath::Kill, Millis::MAX))]);
+        plan.traffic.scenario = "traffic.work = '200ms'
+            event = [{ at = '0s', kind = 'invalid-blocks', per_minute = 12 }]"
+            .into();
+        plan.reforms = vec![(2000, Reform::Rotate(seed as u16 % 3, 0))];
+        let summary = run(&Plan { seed, ..plan }).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert_eq!(summary.handovers, 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn exactly_a_quorum_goes_on_when_one_of_its_seats_changes_hands() {
     let mut plan = plan(
         7,
