@@ -26,4 +26,6 @@ modelled one voter's arithmetic, and so had no peers to compare with.
 | 0.6 | A block took 67 s | 492, and none is late |
 | 0.917 on two of the three | 895 | 895 |
 
+The tester's script, nine minutes on ten real seats, then passed in one run.
+
 **Limits.** It takes `f + 1` peers that show the faster pace. In a bare quorum, liars who are needed can withhold that, as they can their votes.

@@ -48,6 +48,9 @@ Three choices were for safety, and cost accuracy here.
 `a_slow_spell_between_two_fast_probes_turns_no_reading` has the periods and the bound of the known issue's test that it replaces, on the real
 stopwatch, and also reads a block of 4 s. It and the two tests after it failed without the fix, with readings of 1.5 and 1.7 s for 0.8, and of 2.4 s for 4.
 
+The tester's script had no reading against a good block in two runs of 24 blocks. Without the fix, in the same minutes, it had seven, and rejected
+one block. The script with overlong blocks still passes.
+
 ## Cost
 
 By arithmetic, probes take a fifth of a lane while its speed flickers. On any lane slices are a fifth shorter on average.
