@@ -23,6 +23,15 @@ const ENDING_LOOK: Duration = Duration::from_millis(1);
 /// It counts toward the memory limit.
 const WATCHERS_STACK_BYTES: usize = 128 << 10;
 
+/// Whether an error has the standard library's words for a lack of memory or files. After a leak, only
+/// a new process mends that.
+pub(crate) fn tells_of_a_shortage(error: &str) -> bool {
+    let error = error.to_lowercase();
+    ["memory allocation failed", "out of memory", "cannot allocate memory", "too many open files"]
+        .iter()
+        .any(|words| error.contains(words))
+}
+
 /// The node's side. Dropping it ends the group.
 pub(crate) struct Child {
     pub id: u32,

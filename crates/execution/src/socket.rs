@@ -47,13 +47,13 @@ impl PacketSocket {
         self.0.try_clone().map(Self)
     }
 
-    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        self.0.write_all(&encode(message)?)
+    pub fn send(&self, message: &impl Serialize) -> io::Result<()> {
+        (&self.0).write_all(&encode(message)?)
     }
 
-    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    pub fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
         let mut packet = [0; LONGEST_PACKET];
-        let length = self.0.read(&mut packet)?;
+        let length = (&self.0).read(&mut packet)?;
         decode(&packet[..length])
     }
 

@@ -2,10 +2,10 @@
 
 use super::DataSource;
 use crate::{LocalError, panics::caught, socket::clipped, thread::NICENESS};
-use lattice_protocol::{Block, Digest, ValidatorId};
+use lattice_protocol::{Block, BlockRef, Digest, ValidatorId};
 use rustix::process::{getpriority_process, setpriority_process};
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{future::poll_fn, io, pin::pin, sync::Arc, thread, time::Duration};
 use tokio::{
     runtime::{Builder, Handle},
     sync::{oneshot, watch},
@@ -18,6 +18,8 @@ pub const LONGEST_FETCH: Duration = Duration::from_secs(30);
 const LONGEST_OTHER_CALL: Duration = Duration::from_secs(20);
 /// For a fetch that has been cancelled to come to its next `.await`.
 const GRACE: Duration = Duration::from_secs(5);
+pub(super) const CANCELLED: &str = "it is no longer needed";
+pub(super) const PANICKED: &str = "the data source panicked";
 const THREAD_NAME: &str = "lattice-data";
 /// The stock bounds the fetches. A pool that made one wait for another would let shards delay each other.
 const MOST_THREADS: usize = 1 << 20;
@@ -32,6 +34,25 @@ pub(super) enum Call {
 /// Only [`Call::Held`] gives any salts.
 pub(super) type Outcome = Result<Vec<Digest>, String>;
 
+/// What a fetch or a release is about. The stock has at most one call under way for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Subject {
+    /// `None` for a release.
+    pub block: Option<BlockRef>,
+    pub salt: Digest,
+}
+
+impl Subject {
+    pub fn shard(self) -> Option<u16> {
+        self.block.map(|block| block.shard)
+    }
+
+    /// Nothing else may be done with a salt while it is being released.
+    pub fn clashes_with(self, other: Self) -> bool {
+        self.salt == other.salt && self.block.and(other.block).is_none()
+    }
+}
+
 /// Ends a fetch once its sender is dropped.
 #[derive(Clone)]
 pub(super) struct Cancel(watch::Receiver<()>);
@@ -42,9 +63,8 @@ impl Cancel {
         (wanted, Self(cancelled))
     }
 
-    pub async fn comes(&self) -> String {
-        _ = self.0.clone().changed().await;
-        "it is no longer needed".into()
+    pub fn has_come(&self) -> bool {
+        self.0.has_changed().is_err()
     }
 }
 
@@ -63,16 +83,30 @@ impl Call {
         format!("a call of `{method}` blocked its thread for over {:?}", self.deadline())
     }
 
-    /// On a thread of its own, where a panic is an error.
-    pub async fn make(self, source: Arc<impl DataSource>, cancel: Cancel) -> Outcome {
+    /// On a thread of its own, where a panic is an error. That thread calls `at_work` as it enters and
+    /// leaves the source's code.
+    pub async fn make(
+        self,
+        source: Arc<impl DataSource>,
+        mut cancel: Cancel,
+        at_work: impl Fn(bool) + Send + 'static,
+    ) -> Outcome {
         let runtime = Handle::current();
         let call = move || -> Result<_, LocalError> {
+            at_work(true);
             match self {
                 Self::Fetch(block, holders) => runtime.block_on(async {
+                    let mut fetch = pin!(source.fetch(&block, &holders));
+                    let fetch = poll_fn(|context| {
+                        at_work(true);
+                        let poll = fetch.as_mut().poll(context);
+                        at_work(false);
+                        poll
+                    });
                     tokio::select! {
                         biased;
-                        why = cancel.comes() => Err(why.into()),
-                        outcome = source.fetch(&block, &holders) => outcome,
+                        _ = cancel.0.changed() => Err(CANCELLED.into()),
+                        outcome = fetch => outcome,
                         () = sleep(LONGEST_FETCH) => Err(format!("it took over {LONGEST_FETCH:?}").into()),
                     }
                 })?,
@@ -82,8 +116,7 @@ impl Call {
             Ok(Vec::new())
         };
         let made = tokio::task::spawn_blocking(|| caught(|| call().map_err(clipped))).await;
-        made.map_err(clipped)?
-            .map_err(|text| clipped(format!("the data source panicked: {text}")))?
+        made.map_err(clipped)?.map_err(|text| clipped(format!("{PANICKED}: {text}")))?
     }
 }
 

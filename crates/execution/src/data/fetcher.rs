@@ -2,8 +2,8 @@
 
 use super::{
     DataSource, IsolatedSource,
-    call::{Call, Cancel, Outcome, start_runtime},
-    isolated::Errand,
+    call::{Call, Cancel, Outcome, Subject, start_runtime},
+    errands::Errand,
     stock::{Action, Stock},
 };
 use crate::{Lanes, Output, Worker};
@@ -13,17 +13,14 @@ use lattice_protocol::{Block, BlockRef, Digest, LaneCount, PassCause, ValidatorI
 use std::{
     collections::BTreeMap,
     io,
-    pin::Pin,
     sync::{Arc, Mutex, Weak},
     time::Instant,
 };
 use tokio::{
     runtime,
-    sync::{oneshot, watch},
+    sync::{mpsc, oneshot, watch},
     time::timeout,
 };
-
-type Source = Box<dyn Fn(Errand) -> Pin<Box<dyn Future<Output = Outcome> + Send>> + Send>;
 
 /// Lanes that get each duty once its data has been fetched.
 pub struct Fetcher {
@@ -37,7 +34,7 @@ struct Depot {
     this: Weak<Mutex<Self>>,
     stock: Stock,
     lanes: Lanes,
-    source: Source,
+    source: mpsc::UnboundedSender<Errand>,
     /// Dropping one cancels its fetch.
     fetches: BTreeMap<BlockRef, watch::Sender<()>>,
     runtime: runtime::Handle,
@@ -52,29 +49,32 @@ impl Fetcher {
             io::Error::other(format!("cannot list the blocks' data that was fetched: {error}"))
         })?;
         let source = Arc::new(source);
-        let source: Source = Box::new(move |Errand { call, cancel, .. }| {
-            let (deadline, hang) = (call.deadline(), call.hang());
-            let outcome = call.make(source.clone(), cancel);
-            Box::pin(async move { timeout(deadline, outcome).await.unwrap_or(Err(hang)) })
-        });
-        Self::new(lanes, source, |depot| depot.stock.note_held(held))
-    }
-
-    pub fn start_isolated(lanes: Lanes, source: IsolatedSource) -> io::Result<Self> {
-        let source = Arc::new(source);
-        let kept = source.clone();
-        let source: Source = Box::new(move |errand| {
-            let source = source.clone();
-            Box::pin(async move { source.run(errand).await })
-        });
-        Self::new(lanes, source, |depot| {
-            depot.runtime.spawn(async move { kept.keep_open().await });
-            depot.list();
+        Self::new(lanes, |depot, mut errands| {
+            depot.stock.note_held(held);
+            depot.runtime.spawn(async move {
+                while let Some(Errand { call, cancel, then, .. }) = errands.recv().await {
+                    let (deadline, hang) = (call.deadline(), call.hang());
+                    let outcome = timeout(deadline, call.make(source.clone(), cancel, drop));
+                    tokio::spawn(async move { then(outcome.await.unwrap_or(Err(hang))) });
+                }
+            });
         })
     }
 
-    fn new(lanes: Lanes, source: Source, begin: impl FnOnce(&mut Depot)) -> io::Result<Self> {
+    pub fn start_isolated(lanes: Lanes, source: IsolatedSource) -> io::Result<Self> {
+        Self::new(lanes, |depot, errands| {
+            let shared = depot.this.clone();
+            let note_held = move |held| update(&shared, |depot| depot.stock.note_held(held));
+            depot.runtime.spawn(source.serve(errands, note_held));
+        })
+    }
+
+    fn new(
+        lanes: Lanes,
+        serve: impl FnOnce(&mut Depot, mpsc::UnboundedReceiver<Errand>),
+    ) -> io::Result<Self> {
         let (me, count, (runtime, _running)) = (lanes.me, lanes.lanes(), start_runtime()?);
+        let (source, errands) = mpsc::unbounded_channel();
         let depot = Arc::new_cyclic(|this: &Weak<_>| {
             let (this, shared) = (this.clone(), this.clone());
             let doubt = move |block| update(&shared, |depot| depot.stock.note_doubt(block));
@@ -82,7 +82,7 @@ impl Fetcher {
             let (stock, fetches) = (Stock::new(me), BTreeMap::new());
             Mutex::new(Depot { this, stock, lanes, source, fetches, runtime, _running })
         });
-        update(&Arc::downgrade(&depot), begin);
+        update(&Arc::downgrade(&depot), |depot| serve(depot, errands));
         Ok(Self { me, lanes: count, depot })
     }
 }
@@ -107,9 +107,7 @@ fn update(shared: &Weak<Mutex<Depot>>, news: impl FnOnce(&mut Depot)) {
     depot.lanes.post(depot.stock.ready_agenda());
     for action in depot.stock.actions() {
         match action {
-            Action::Fetch { block, holders, doubts_source } => {
-                depot.fetch(block, holders, doubts_source);
-            }
+            Action::Fetch { block, holders } => depot.fetch(block, holders),
             Action::Cancel(block) => drop(depot.fetches.remove(&block)),
             Action::Pass(block) => depot.pass(block),
             Action::Release(salt) => depot.release(salt),
@@ -119,7 +117,7 @@ fn update(shared: &Weak<Mutex<Depot>>, news: impl FnOnce(&mut Depot)) {
 }
 
 impl Depot {
-    fn fetch(&mut self, block: Block, holders: Vec<ValidatorId>, doubts_source: bool) {
+    fn fetch(&mut self, block: Block, holders: Vec<ValidatorId>) {
         let (reference, (wanted, cancel)) = (block.reference(), Cancel::new());
         self.fetches.insert(reference, wanted);
         let (call, shared, began) =
@@ -127,7 +125,7 @@ impl Depot {
         let tell = Box::new(move |progress| {
             update(&shared, |depot| depot.stock.note_progress(reference, progress));
         });
-        self.send(Errand { call, cancel, doubts_source, tell }, move |depot, outcome| {
+        let then = self.then(move |depot, outcome| {
             depot.fetches.remove(&reference);
             depot.stock.note_fetch(
                 reference,
@@ -135,6 +133,8 @@ impl Depot {
                 began.elapsed().as_micros() as u64,
             );
         });
+        let subject = Subject { block: Some(reference), salt: block.salt };
+        _ = self.source.send(Errand { subject, call, cancel, tell, then });
     }
 
     fn pass(&self, block: BlockRef) {
@@ -145,37 +145,23 @@ impl Depot {
     }
 
     fn release(&self, salt: Digest) {
-        self.call(Call::Release(salt), move |depot, outcome| {
+        // Only a fetch heeds it.
+        let (_, cancel) = Cancel::new();
+        let then = self.then(move |depot, outcome| {
             if let Err(error) = outcome {
                 tracing::warn!(%salt, %error, "could not release a block's data; a restart tries again");
             }
             depot.stock.note_release();
         });
+        let (subject, call) = (Subject { block: None, salt }, Call::Release(salt));
+        _ = self.source.send(Errand { subject, call, cancel, tell: Box::new(drop), then });
     }
 
-    fn list(&self) {
-        self.call(Call::Held, |depot, outcome| {
-            if let Err(error) = &outcome {
-                tracing::error!(%error, "cannot list the blocks' data that was fetched, so it stays");
-            }
-            depot.stock.note_held(outcome.unwrap_or_default());
-        });
-    }
-
-    /// For those that are never cancelled.
-    fn call(&self, call: Call, then: impl FnOnce(&mut Self, Outcome) + Send + 'static) {
-        let ((wanted, cancel), tell) = (Cancel::new(), Box::new(drop));
-        self.send(Errand { call, cancel, doubts_source: false, tell }, move |depot, outcome| {
-            drop(wanted);
-            then(depot, outcome);
-        });
-    }
-
-    fn send(&self, errand: Errand, then: impl FnOnce(&mut Self, Outcome) + Send + 'static) {
-        let (outcome, shared) = ((self.source)(errand), self.this.clone());
-        self.runtime.spawn(async move {
-            let outcome = outcome.await;
-            update(&shared, |depot| then(depot, outcome));
-        });
+    fn then(
+        &self,
+        news: impl FnOnce(&mut Self, Outcome) + Send + 'static,
+    ) -> Box<dyn FnOnce(Outcome) + Send> {
+        let shared = self.this.clone();
+        Box::new(move |outcome| update(&shared, |depot| news(depot, outcome)))
     }
 }

@@ -4,7 +4,9 @@
 //! there. So no lane waits, and no fetch is timed. Its `Stock` makes the decisions.
 
 mod call;
+mod errands;
 mod fetcher;
+mod health;
 mod isolated;
 mod need;
 mod places;
@@ -12,6 +14,7 @@ mod process;
 mod stock;
 #[cfg(test)]
 mod tests;
+mod triage;
 
 pub use call::{LONGEST_FETCH, is_data_thread};
 pub use fetcher::Fetcher;

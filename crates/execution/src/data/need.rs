@@ -11,8 +11,6 @@ const STALLED_AFTER_US: u64 = 10_000_000;
 const LATEST_PASS_US: u64 = 20_000_000;
 /// A validator that is asked with less than this left cannot save the minute.
 const LEAST_WAIT_US: u64 = 10_000_000;
-/// One try in so many may be repeated in a new process. So may the last before a pass.
-const TRIES_PER_DOUBT: u32 = 8;
 
 /// What the node's own troubles do to a fetch. None of that time is the source's.
 pub(super) enum Progress {
@@ -35,8 +33,6 @@ pub(super) struct Need {
     pub has_passed: bool,
     pub holders: Vec<ValidatorId>,
     pub errors: u32,
-    /// How many fetches of other blocks had succeeded at the first.
-    fetched_before: u64,
     /// Whether it is fetched even for a duty that waits for spare time.
     is_worth_hedging: bool,
     /// More have run it than it takes to back it.
@@ -128,15 +124,11 @@ impl Need {
         match progress {
             Progress::HeldUp => self.is_held_up = true,
             Progress::Asked => self.is_held_up = false,
-            Progress::Lost => self.tried_us = Some(0),
+            Progress::Lost => (self.tried_us, self.is_held_up) = (Some(0), true),
         }
     }
 
-    pub fn note_error(&mut self, now_us: u64, fetched: u64) {
-        if self.errors == 0 {
-            self.fetched_before = fetched;
-        }
-
+    pub fn note_error(&mut self, now_us: u64) {
         self.rests_until_us = now_us + back_off_us(self.errors);
         self.errors += 1;
         self.exhausted_us = (self.errors >= FEWEST_TRIES).then_some(now_us);
@@ -198,13 +190,6 @@ impl Need {
     /// Whether others have run it, while it was wanted here in vain.
     pub fn is_missed(&self) -> bool {
         self.wanted_us.is_some() && !self.holders.is_empty()
-    }
-
-    /// A source that still brings other blocks works, and may have its reasons to spare this one's servers.
-    pub fn doubts_source(&self, fetched: u64, is_overdue: bool) -> bool {
-        let nth = self.errors + 1;
-        fetched == self.fetched_before
-            && (nth.is_multiple_of(TRIES_PER_DOUBT) || (is_overdue && nth == FEWEST_TRIES))
     }
 
     pub fn has_place(&self) -> bool {

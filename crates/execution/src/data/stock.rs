@@ -4,11 +4,7 @@ use super::{
     need::{Need, Progress, State},
     places::Places,
 };
-use crate::{
-    Fault, LaneFigures,
-    job::{DATA_DUE_US, overdue_before_us},
-    team::SILENCES_SHOWN,
-};
+use crate::{Fault, LaneFigures, job::DATA_DUE_US, team::SILENCES_SHOWN};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, DutyKind};
 use lattice_protocol::{Block, BlockRef, Digest, ValidatorId};
@@ -22,7 +18,6 @@ pub(super) enum Action {
     Fetch {
         block: Block,
         holders: Vec<ValidatorId>,
-        doubts_source: bool,
     },
     Cancel(BlockRef),
     Pass(BlockRef),
@@ -40,8 +35,6 @@ pub(super) struct Stock {
     places: Places,
     /// The salts whose data the source may have, and since when no validator has needed each.
     kept: BTreeMap<Digest, Option<u64>>,
-    /// A source may clear away unfinished files as it lists, so no fetch comes before that.
-    is_listed: bool,
     releasing: Option<Digest>,
     drought: Drought,
     figures: LaneFigures,
@@ -65,8 +58,7 @@ impl Stock {
     }
 
     pub fn note_held(&mut self, held: Vec<Digest>) {
-        self.kept.extend(held.into_iter().map(|salt| (salt, None)));
-        self.is_listed = true;
+        held.into_iter().for_each(|salt| _ = self.kept.entry(salt).or_default());
     }
 
     pub fn follow(&mut self, ledger: &Ledger, agenda: Agenda) {
@@ -139,7 +131,7 @@ impl Stock {
                     let BlockRef { shard, slot, .. } = block;
                     tracing::warn!(shard, slot, %error, "could not fetch a block's data");
                 }
-                need.note_error(self.now_us, self.figures.fetched);
+                need.note_error(self.now_us);
                 self.drought.has_failed |= self.drought.is_trial(block);
                 self.figures.fetch_errors += 1;
             }
@@ -183,14 +175,11 @@ impl Stock {
         duties.sort_by_key(|duty| self.needs[&duty.reference].errors);
         for duty in duties {
             let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
-            let is_free = self.is_listed && self.releasing != Some(need.salt);
+            let is_free = self.releasing != Some(need.salt);
             if need.try_begin(duty, is_free, self.places.of(duty.block.shard), self.now_us) {
                 self.kept.insert(need.salt, None);
-                let is_overdue =
-                    duty.logged_us < overdue_before_us(self.now_us, self.agenda.height_us);
-                let doubts_source = need.doubts_source(self.figures.fetched, is_overdue);
                 let holders = need.holders_for(self.me);
-                actions.push(Action::Fetch { block: duty.block, holders, doubts_source });
+                actions.push(Action::Fetch { block: duty.block, holders });
             }
         }
         self.places.forget_ended_backlogs(self.now_us);

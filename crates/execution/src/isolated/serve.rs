@@ -23,14 +23,14 @@ const LOOKS_BEFORE_A_PROBE: usize = 25;
 
 /// Serves the lane whose [`Isolated`](super::Isolated) started this process, until it is gone.
 pub fn serve<E: Executor>(executor: impl FnOnce() -> E) -> io::Result<()> {
-    serve_as_child(c"lattice-worker", E::MEMORY_LIMIT, |mut line| {
+    serve_as_child(c"lattice-worker", E::MEMORY_LIMIT, |line| {
         // A destructor could hang, and hide a panic or keep the process beyond its node.
-        let work = || ManuallyDrop::new(Desk::new(executor())?).work(&mut line);
-        caught(work).unwrap_or_else(|text| answer(&mut line, Reply::Panicked(clipped(text))))
+        let work = || ManuallyDrop::new(Desk::new(executor())?).work(&line);
+        caught(work).unwrap_or_else(|text| answer(&line, Reply::Panicked(clipped(text))))
     })
 }
 
-fn answer(line: &mut PacketSocket, reply: Reply) -> io::Result<()> {
+fn answer(line: &PacketSocket, reply: Reply) -> io::Result<()> {
     line.send(&(reply, Clock::Process.now().as_nanos() as u64))
 }
 
@@ -65,7 +65,7 @@ impl<E: Executor> Desk<E> {
         Ok(Self { runs: HashMap::new(), stopwatch, served: None, counted: Duration::ZERO })
     }
 
-    fn work(&mut self, line: &mut PacketSocket) -> io::Result<()> {
+    fn work(&mut self, line: &PacketSocket) -> io::Result<()> {
         // What the executor does in the background as it starts is no block's work.
         settle(usize::MAX)?;
         let (probe_ns, test_block) = (self.stopwatch.probe(), self.stopwatch.test_block());

@@ -142,7 +142,7 @@ impl Supervisor {
     pub fn may_be_worn(&self, block: BlockRef, has_waited: bool) -> bool {
         let is_worn = |Worker { wear, process, runs, .. }: &Worker| {
             (runs.is_empty() && wear.is_filling_up(process.data_bytes()))
-                || (has_waited && wear.may_explain(block, self.since.elapsed()))
+                || (has_waited && wear.may_explain_errors(self.since.elapsed()))
         };
         !self.suspects().has_had_new_worker(block) && self.worker.as_ref().is_some_and(is_worn)
     }
@@ -250,7 +250,8 @@ impl Supervisor {
         }
         let error = match worker.process.call(request, limits) {
             Ok(Reply::Failed(error)) => {
-                about.inspect(|it| worker.wear.note_failure(it.block));
+                about
+                    .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));
                 error.into()
             }
             Ok(reply) => {

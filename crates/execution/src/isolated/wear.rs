@@ -1,40 +1,52 @@
 //! Whether an executor's errors may be its worker's fault, as when it has leaked its memory or files.
 //! They look like those of missing data, for which a new worker would only cost its start and its caches.
 
+use crate::{child::tells_of_a_shortage, job::DATA_DUE_US};
 use lattice_protocol::BlockRef;
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-/// Far more blocks than a lane has open.
-const REMEMBERED: usize = 1024;
 /// Runs that hold under this part of the memory limit are not why another fails.
 const NEGLIGIBLE_PART: u64 = 64;
-/// A worker that still runs other blocks is kept for this long, and for so many times its start.
+/// A worker that shows no sign of wear is kept for this long, and for so many times its start.
 const LEAST_AGE: (Duration, u32) = (Duration::from_secs(10), 10);
+/// If its start takes longer, it is kept for good. Late data would stop all validators at once.
+const LONGEST_HARMLESS_START: Duration = Duration::from_secs(10);
+/// Failing on so many blocks in a row is such a sign, once it has lasted longer than data may take.
+const MANY_BLOCKS: usize = 5;
 
 pub struct Wear {
     first_bytes: u64,
     memory_limit: u64,
-    least_age: Duration,
-    /// Runs that have come to their result.
-    results: u64,
-    /// The blocks on which it has failed, with the `results` before the first failure.
-    failures: VecDeque<(BlockRef, u64)>,
+    least_age: Option<Duration>,
+    /// A new worker would do no better than one that has never come to a result.
+    has_worked: bool,
+    failures: Option<Failures>,
+}
+
+/// Those since the latest result.
+#[derive(Default)]
+struct Failures {
+    first_age: Duration,
+    blocks: BTreeSet<BlockRef>,
+    tell_of_a_shortage: bool,
 }
 
 impl Wear {
     pub fn new(first_bytes: u64, memory_limit: u64, start: Duration) -> Self {
-        let least_age = LEAST_AGE.0.max(LEAST_AGE.1 * start);
-        Self { first_bytes, memory_limit, least_age, results: 0, failures: VecDeque::new() }
+        let least_age =
+            (start <= LONGEST_HARMLESS_START).then(|| LEAST_AGE.0.max(LEAST_AGE.1 * start));
+        Self { first_bytes, memory_limit, least_age, has_worked: false, failures: None }
     }
 
     pub fn note_result(&mut self) {
-        self.results += 1;
+        (self.has_worked, self.failures) = (true, None);
     }
 
-    pub fn note_failure(&mut self, block: BlockRef) {
-        if self.failures.iter().all(|&(other, _)| other != block) {
-            self.failures.truncate(REMEMBERED - 1);
-            self.failures.push_front((block, self.results));
+    pub fn note_failure(&mut self, block: BlockRef, error: &str, age: Duration) {
+        let failures = self.failures.get_or_insert(Failures { first_age: age, ..<_>::default() });
+        failures.tell_of_a_shortage |= tells_of_a_shortage(error);
+        if failures.blocks.len() < MANY_BLOCKS {
+            failures.blocks.insert(block);
         }
     }
 
@@ -47,21 +59,36 @@ impl Wear {
         bytes > self.first_bytes.midpoint(self.memory_limit)
     }
 
-    pub fn may_explain(&self, block: BlockRef, age: Duration) -> bool {
-        let has_stopped_working =
-            self.results > 0 && self.failures.contains(&(block, self.results));
-        has_stopped_working || age >= self.least_age
+    pub fn may_explain_errors(&self, age: Duration) -> bool {
+        let is_sign = |it: &Failures| {
+            let have_lasted = age >= it.first_age + Duration::from_micros(DATA_DUE_US);
+            it.tell_of_a_shortage || (it.blocks.len() >= MANY_BLOCKS && have_lasted)
+        };
+        (self.has_worked && self.failures.as_ref().is_some_and(is_sign))
+            || self.least_age.is_some_and(|least| age >= least)
     }
 }
 
 #[test]
-fn a_young_worker_is_doubted_only_if_it_has_stopped_running_anything() {
-    let [missing, good] = [0, 1].map(|slot| BlockRef { shard: 0, slot, digest: <_>::default() });
-    let (mut wear, seconds) = (Wear::new(0, 1 << 30, Duration::from_secs(20)), Duration::from_secs);
-    wear.note_failure(missing);
-    assert!(!wear.may_explain(missing, seconds(199)));
-    wear.note_result();
-    [missing, good].into_iter().for_each(|block| wear.note_failure(block));
-    assert_eq!([missing, good].map(|it| wear.may_explain(it, seconds(199))), [false, true]);
-    assert!(wear.may_explain(missing, seconds(200)));
+fn a_worker_that_starts_slowly_is_doubted_only_on_a_sign_of_wear() {
+    let no_files = std::io::Error::from(rustix::io::Errno::MFILE).to_string();
+    let no_memory = Vec::<u8>::new().try_reserve(1 << 60).unwrap_err().to_string();
+    for (start_s, blocks, error, for_s, is_doubted) in [
+        (5, 1, "no such file", 49, false),
+        (5, 1, "no such file", 50, true),
+        (70, 4, "no such file", 9999, false),
+        (70, 40, "no such file", 29, false),
+        (70, 5, "no such file", 30, true),
+        (70, 1, &no_files, 0, true),
+        (70, 1, &no_memory, 0, true),
+    ] {
+        let mut wear = Wear::new(0, 1 << 30, Duration::from_secs(start_s));
+        wear.note_result();
+        for slot in 0..blocks {
+            let block = BlockRef { shard: 0, slot, digest: <_>::default() };
+            wear.note_failure(block, error, Duration::ZERO);
+        }
+        let case = format!("{start_s} s, {blocks} × {error}, {for_s} s");
+        assert_eq!(wear.may_explain_errors(Duration::from_secs(for_s)), is_doubted, "{case}");
+    }
 }

@@ -19,7 +19,6 @@ use sources::*;
 use std::{
     env, fs,
     io::{BufRead, BufReader},
-    panic::catch_unwind,
     process::{Command, Stdio},
     thread,
     time::Duration,
@@ -344,8 +343,7 @@ fn a_worker_that_has_leaked_its_memory_is_replaced_and_one_that_lacks_data_is_no
     assert_eq!(execute(&mut meter, &leaky).unwrap().result, Some(RESULT));
 }
 
-/// One that has had nothing else to run is taken for one that has stopped working.
-fn known_issue_late_data_does_not_end_a_young_idle_worker() {
+fn late_data_does_not_end_a_young_idle_worker() {
     let (mut meter, late) = (start(), block(LACKS_DATA));
     assert_sound(&mut meter);
     execute(&mut meter, &late).unwrap_err();
@@ -385,19 +383,6 @@ fn hang_as_a_node() {
     _ = execute(&mut meter, &block(SPINS));
 }
 
-/// This harness does not read `#[should_panic]`.
-fn should_panic(test: fn(), expected: &str) {
-    let panic = catch_unwind(test).expect_err("the test did not panic");
-    let text = panic.downcast_ref().map(String::as_str).or(panic.downcast_ref().copied());
-    assert!(text.is_some_and(|it| it.contains(expected)), "{text:?} lacks {expected:?}");
-}
-
-macro_rules! known_issues {
-    ($(#[should_panic(expected = $expected:literal)] $test:ident,)*) => {
-        [$(Trial::test(stringify!($test), || { should_panic($test, $expected); Ok(()) })),*]
-    };
-}
-
 macro_rules! trials {
     ($($test:ident,)*) => {
         vec![$(Trial::test(stringify!($test), || { $test(); Ok(()) })),*]
@@ -419,7 +404,7 @@ fn main() {
         }
         _ => {}
     }
-    let mut trials = trials![
+    let trials = trials![
         a_lane_whose_work_is_done_in_another_process_passes_and_says_why,
         work_on_another_thread_is_sleep_only_where_it_would_not_count,
         waiting_for_a_core_is_no_sleep_and_hides_none,
@@ -456,20 +441,12 @@ fn main() {
         data_that_keeps_ending_the_source_costs_no_other_block_even_if_the_store_is_locked,
         a_source_whose_lock_one_block_has_poisoned_is_replaced,
         a_release_that_hangs_is_ended_and_its_data_can_be_fetched_again,
+        a_silent_producer_holds_up_no_other_shard_of_a_locked_source,
+        a_missing_block_costs_no_other_shard_its_download,
+        a_missing_block_does_not_close_a_sound_locked_source,
+        late_data_does_not_end_a_young_idle_worker,
+        a_locked_source_still_fetches_side_by_side_after_an_abort,
+        the_data_of_a_shard_that_has_ended_the_source_is_deleted,
     ];
-    trials.extend(known_issues![
-        #[should_panic(expected = "a sound shard waits for a silent one")]
-        known_issue_a_silent_producer_holds_up_no_other_shard_of_a_locked_source,
-        #[should_panic(expected = "a running download is swept away")]
-        known_issue_a_missing_block_costs_no_other_shard_its_download,
-        #[should_panic(expected = "a sound source is closed")]
-        known_issue_a_missing_block_does_not_close_a_sound_locked_source,
-        #[should_panic(expected = "a sound worker is doubted")]
-        known_issue_late_data_does_not_end_a_young_idle_worker,
-        #[should_panic(expected = "good blocks are fetched one by one")]
-        known_issue_a_locked_source_still_fetches_side_by_side_after_an_abort,
-        #[should_panic(expected = "released data stays")]
-        known_issue_the_data_of_a_shard_that_is_kept_apart_is_deleted,
-    ]);
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }
