@@ -1,5 +1,8 @@
 //! The calls that an isolated source has been asked to make. They outlive its processes.
 
+#[cfg(test)]
+mod tests;
+
 use super::{
     call::{CANCELLED, Call, Cancel, Outcome, Subject},
     health::Health,

@@ -11,6 +11,7 @@ mod isolated;
 mod need;
 mod places;
 mod process;
+mod scouts;
 mod stock;
 #[cfg(test)]
 mod tests;

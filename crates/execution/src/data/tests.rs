@@ -7,7 +7,8 @@ mod harness;
 use super::stock::{Action, Stock};
 use harness::{Net, read, signed, unable, valid};
 use lattice_planner::{Planner, Pool};
-use lattice_protocol::{Block, BlockRef, Digest};
+use lattice_protocol::{Block, BlockRef, Decision, Digest, ValidatorId};
+use std::ops::Range;
 
 /// With the seconds that one request takes by itself.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,6 +19,9 @@ enum Store {
     /// It serves the first four slots, and hangs on the rest.
     FallingSilent(u64),
     Hanging,
+    /// With the requests that it serves in a second, side by side or in turn.
+    NarrowLine(u64),
+    FewThreads(usize),
 }
 
 /// The units of a block that any store serves at once.
@@ -35,14 +39,17 @@ impl Store {
     }
 
     fn serve_for_a_second(self, requests: &mut [Request]) {
+        let count = requests.len() as u64;
         let (at_once, each_s) = match self {
-            Self::Distant(each_s) | Self::FallingSilent(each_s) => (usize::MAX, each_s),
-            Self::InTurn(each_s) => (1, each_s),
-            Self::SharingALine(each_s) => (usize::MAX, each_s * requests.len() as u64),
-            Self::Hanging => (0, 0),
+            Self::Distant(each_s) | Self::FallingSilent(each_s) => (usize::MAX, each_s as f64),
+            Self::InTurn(each_s) => (1, each_s as f64),
+            Self::SharingALine(each_s) => (usize::MAX, (each_s * count) as f64),
+            Self::Hanging => (0, 0.0),
+            Self::NarrowLine(rate) => (usize::MAX, count as f64 / rate as f64),
+            Self::FewThreads(threads) => (threads, 1.0),
         };
         let served = requests.iter_mut().filter(|it| !self.hangs_on(it.block)).take(at_once);
-        served.for_each(|it| it.served += 1.000_001 / each_s as f64);
+        served.for_each(|it| it.served += 1.000_001 / each_s);
     }
 }
 
@@ -54,10 +61,19 @@ fn block(shard: u16, slot: u32) -> Block {
 /// The longest wait for a verdict among four validators, of the `blocks` that come in each second.
 /// None may pass on any, unless the store hangs.
 fn longest_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
-    let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
+    longest_wait_among_s(Net::new(4, 1, 3), 0..4, store, seconds, blocks)
+}
+
+fn longest_wait_among_s(
+    mut net: Net,
+    living: Range<ValidatorId>,
+    store: Store,
+    seconds: u64,
+    blocks: impl Fn(u64) -> Vec<Block>,
+) -> u64 {
+    let mut planner = Planner::default();
     let mut entries = Vec::new();
-    let mut validators = Vec::from_iter((0..4).map(|id| (id, Stock::new(id), Vec::new())));
-    validators.iter_mut().for_each(|(_, stock, _)| stock.note_held(Vec::new()));
+    let mut validators = Vec::from_iter(living.map(|id| (id, Stock::new(id), Vec::new())));
     let (mut open, mut longest_s) = (Vec::new(), 0);
     for now_s in 0..600 {
         open.extend(blocks(now_s).into_iter().filter(|_| now_s < seconds).map(|it| (it, now_s)));
@@ -71,10 +87,12 @@ fn longest_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> Vec<Block>
         let effects = net.after(1_000_000, &std::mem::take(&mut entries));
         planner.follow(&net.ledger, &effects);
         for verdict in &effects.verdicts {
+            let is_accepted = verdict.decision == Decision::Accept;
+            assert!(is_accepted || store.hangs_on(verdict.block()), "{store:?}: {verdict:?}");
             let is_it = |it: &mut (Block, u64)| it.0.reference() == verdict.block();
             longest_s = longest_s.max(now_s - open.extract_if(.., is_it).next().unwrap().1);
         }
-        if open.is_empty() {
+        if open.is_empty() && now_s >= seconds {
             return longest_s;
         }
         for (id, stock, requests) in &mut validators {
@@ -128,8 +146,7 @@ fn a_burst_on_a_slow_store_is_fetched_whole_and_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "leaves the log no time")]
-fn known_issue_every_burst_on_any_store_leaves_five_seconds_for_the_log() {
+fn every_burst_on_any_store_leaves_five_seconds_for_the_log() {
     for store in (1..=29).map(Store::Distant).chain([Store::Hanging]) {
         for count in [5, 12, 24] {
             let wait_s = after_a_burst_s(store, count);
@@ -138,10 +155,8 @@ fn known_issue_every_burst_on_any_store_leaves_five_seconds_for_the_log() {
     }
 }
 
-/// The door lets them in a few at a time, and they then wait for places.
 #[test]
-#[should_panic(expected = "a block is late")]
-fn known_issue_so_is_a_burst_of_over_two_minutes_blocks() {
+fn so_is_a_burst_of_over_two_minutes_blocks() {
     let mut stores = (1..=29).map(Store::Distant);
     assert!(stores.all(|store| after_a_burst_s(store, 24) < 60), "a block is late");
 }
@@ -156,23 +171,53 @@ fn a_store_whose_requests_slow_each_other_delays_a_burst_and_loses_none_of_it() 
     }
 }
 
-/// Until its first answer, it looks like one that hangs.
+/// Until a scout's answer, it looks like one that hangs.
 #[test]
-#[should_panic(expected = "a good block is passed on")]
-fn known_issue_nor_does_one_that_needs_over_20_s_for_its_first_four() {
-    after_a_burst_s(Store::SharingALine(7), 20);
+fn nor_does_one_that_needs_over_20_s_for_its_first_four() {
+    for (each_s, count) in (6..=7).flat_map(|each_s| [4, 5, 12, 20, 30].map(|it| (each_s, it))) {
+        for store in [Store::InTurn(each_s), Store::SharingALine(each_s)] {
+            let wait_s = after_a_burst_s(store, count);
+            assert!(wait_s <= 2 * u64::from(count) * each_s, "{count} on {store:?}: {wait_s} s");
+        }
+    }
 }
 
-/// The outage is taken for swamping, so the rest get their time anew, four at once.
+/// Its scout has not answered by the time at which a store that hangs must have its blocks passed on.
 #[test]
-#[should_panic(expected = "a rejection is late")]
-fn known_issue_a_store_that_falls_silent_within_a_burst_makes_no_verdict_late() {
-    let wait_s = after_a_burst_s(Store::FallingSilent(3), 12);
-    assert!(
-        wait_s < 60,
-        "a rejection is late: {wait_s} s, against {} s if it hangs from the start",
-        after_a_burst_s(Store::Hanging, 12)
-    );
+#[should_panic(expected = "a good block is passed on")]
+fn known_issue_nor_does_one_that_needs_over_8_s_for_a_single_request() {
+    after_a_burst_s(Store::SharingALine(15), 20);
+}
+
+#[test]
+fn a_store_that_falls_silent_within_a_burst_makes_no_verdict_late() {
+    for store in (1..=26).map(Store::FallingSilent) {
+        let wait_s = after_a_burst_s(store, 12);
+        assert!(wait_s < 60, "{store:?}: {wait_s} s");
+    }
+}
+
+fn among_a_hundred_s(store: Store, checkers: u16, dead: ValidatorId) -> u64 {
+    let burst = |_| Vec::from_iter((0..12).map(|slot| block(0, slot)));
+    longest_wait_among_s(Net::new(100, 3, checkers), dead..100, store, 1, burst)
+}
+
+/// A rejection takes more passes than its first validators can give.
+#[test]
+fn those_who_are_asked_after_others_have_scouted_keep_the_minute() {
+    for store in [Store::Hanging, Store::FallingSilent(3), Store::FallingSilent(20)] {
+        let wait_s = among_a_hundred_s(store, 7, 0);
+        assert!(wait_s < 60, "{store:?}: {wait_s} s");
+    }
+}
+
+/// Stand-ins for the dead are asked after 20 s or more, and then need the store's time too.
+#[test]
+#[should_panic(expected = "a block is late")]
+fn known_issue_a_burst_on_a_store_that_hangs_keeps_its_minute_with_a_third_down() {
+    let waits_s = [Store::Distant(29), Store::Hanging].map(|it| among_a_hundred_s(it, 30, 33));
+    assert!(waits_s.iter().all(|&wait_s| wait_s < 100), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&wait_s| wait_s < 60), "a block is late: {waits_s:?}");
 }
 
 fn among_forty_shards_s(store: Store) -> u64 {
@@ -192,11 +237,24 @@ fn forty_shards_keep_their_pace_on_a_slow_store() {
     }
 }
 
-/// The planner takes each wait for a long run, and shuts the door on idle lanes.
+/// The planner must not take their waits for long runs, and shut the door on idle lanes.
 #[test]
-#[should_panic(expected = "a block is late")]
-fn known_issue_so_they_do_on_one_that_hangs_or_nearly_does() {
+fn so_they_do_on_one_that_hangs_or_nearly_does() {
     let waits_s = [Store::Distant(28), Store::Hanging]
         .map(|store| among_forty_shards_s(store).max(after_a_burst_s(store, 12)));
     assert!(waits_s.iter().all(|&wait_s| wait_s < 60), "a block is late: {waits_s:?}");
+}
+
+#[test]
+fn forty_shards_that_overload_one_store_lose_no_block() {
+    for store in [Store::NarrowLine(5), Store::FewThreads(4), Store::FewThreads(3)] {
+        assert!(among_forty_shards_s(store) > 60, "{store:?} is not overloaded");
+    }
+}
+
+/// The door does not know of the store, so blocks wait in the ledger until that gives them up.
+#[test]
+#[should_panic(expected = "Unchecked")]
+fn known_issue_nor_do_they_if_their_backlog_takes_over_five_minutes() {
+    among_forty_shards_s(Store::NarrowLine(4));
 }

@@ -13,6 +13,8 @@ use std::{
 
 /// Far more blocks than are open.
 const REMEMBERED: usize = 4096;
+/// One beside other calls, and one alone.
+const FEWEST_DEATHS: u32 = 2;
 /// A suspect must last for half as long again as it had, and this much more.
 const TRIALS_MARGIN: Duration = Duration::from_secs(1);
 
@@ -20,9 +22,11 @@ const TRIALS_MARGIN: Duration = Duration::from_secs(1);
 pub(super) struct Triage {
     /// In the order of their coming.
     calls: Vec<Entry>,
+    /// Of processes, since a call was last blamed.
+    deaths: u32,
     /// It has the process to itself.
     alone: Option<Subject>,
-    /// Those whose panic has spoilt a process, and those that are not made again. The latest come first.
+    /// Those that have cost a process, and those that are not made again. The latest come first.
     warned: VecDeque<Subject>,
     banned: VecDeque<Subject>,
     /// Shards that keep ending processes. They wait for the calls that are owed a quiet one, or no long
@@ -34,6 +38,8 @@ struct Entry {
     subject: Subject,
     began: Option<Duration>,
     suspicion: u32,
+    /// Its age when it was last lost.
+    lost_at: Option<Duration>,
     /// For how long a suspect must last.
     trial: Option<Duration>,
     is_owed: bool,
@@ -41,7 +47,14 @@ struct Entry {
 
 impl Triage {
     pub fn add(&mut self, subject: Subject) {
-        self.calls.push(Entry { subject, began: None, suspicion: 0, trial: None, is_owed: false });
+        self.calls.push(Entry {
+            subject,
+            began: None,
+            suspicion: 0,
+            lost_at: None,
+            trial: None,
+            is_owed: false,
+        });
     }
 
     pub fn remove(&mut self, subject: Subject) {
@@ -88,24 +101,32 @@ impl Triage {
 
     /// The process has ended by itself. A call `was_at_work` unless it was waiting at an `.await`.
     pub fn note_death(&mut self, now: Duration, was_at_work: impl Fn(Subject) -> bool) {
+        self.calls.iter_mut().for_each(|call| call.trial = None);
+        self.deaths += 1;
         let mut lost = Vec::from_iter(self.calls.iter_mut().filter(|it| it.began.is_some()));
         let is_repeated = lost.iter().any(|it| it.suspicion > 0);
         if let [only] = &lost[..]
             && is_repeated
         {
             let subject = only.subject;
-            return self.ban(subject);
+            return self.blame(subject, true);
         }
         for call in &mut lost {
-            let has_record = self.banned.iter().any(|it| it.shard() == call.subject.shard());
-            call.suspicion += 1 + u32::from(has_record) + 2 * u32::from(was_at_work(call.subject));
+            let has_record = self.warned.iter().any(|it| it.shard() == call.subject.shard());
+            // They began at different times, and then all again together. The fatal one takes as long as before.
+            let age = now - call.began.unwrap_or(now);
+            let is_punctual =
+                call.lost_at.replace(age).is_some_and(|it| it.abs_diff(age) <= age / 8);
+            call.suspicion += 1
+                + u32::from(has_record)
+                + u32::from(is_punctual)
+                + 3 * u32::from(was_at_work(call.subject));
         }
         let most = lost.iter().map(|it| it.suspicion).max();
         let likeliest = lost.iter().filter(|it| Some(it.suspicion) == most).count();
         for call in lost {
             let is_suspect = Some(call.suspicion) == most && (is_repeated || likeliest == 1);
-            let age = call.began.filter(|_| is_suspect).map(|began| now - began);
-            call.trial = age.map(|age| age * 3 / 2 + TRIALS_MARGIN);
+            call.trial = call.lost_at.filter(|_| is_suspect).map(|age| age * 3 / 2 + TRIALS_MARGIN);
         }
     }
 
@@ -116,19 +137,20 @@ impl Triage {
 
     /// Its panic has left a process of no use. It gets one more.
     pub fn strike(&mut self, subject: Subject) {
-        if self.warned.contains(&subject) {
-            return self.ban(subject);
-        }
-        self.warned.truncate(REMEMBERED - 1);
-        self.warned.push_front(subject);
+        self.blame(subject, self.warned.contains(&subject));
     }
 
-    fn ban(&mut self, subject: Subject) {
-        if self.banned.iter().any(|it| it.shard() == subject.shard()) {
+    fn blame(&mut self, subject: Subject, is_final: bool) {
+        let was_costly = std::mem::take(&mut self.deaths) > FEWEST_DEATHS;
+        if was_costly
+            || self.warned.iter().any(|&it| it.shard() == subject.shard() && it != subject)
+        {
             self.resting.insert(subject.shard());
         }
-        self.banned.truncate(REMEMBERED - 1);
-        self.banned.push_front(subject);
+        for list in [&mut self.warned].into_iter().chain(is_final.then_some(&mut self.banned)) {
+            list.truncate(REMEMBERED - 1);
+            list.push_front(subject);
+        }
         for call in &mut self.calls {
             (call.trial, call.suspicion) = (None, 0);
             call.is_owed = !self.resting.contains(&call.subject.shard());
