@@ -140,7 +140,10 @@ impl Sources {
     fn new_file(&self) -> io::Result<NamedTempFile> {
         let folder = self.home.join(FETCHED);
         fs::create_dir_all(&folder)?;
-        NamedTempFile::with_suffix_in(UNFINISHED, folder)
+        let file = NamedTempFile::with_suffix_in(UNFINISHED, folder)?;
+        // `check-executor` may list the folder beside a running node.
+        file.as_file().lock()?;
+        Ok(file)
     }
 
     fn path(&self, salt: &Digest) -> PathBuf {
@@ -213,8 +216,9 @@ impl DataSource for Sources {
         for file in unless_absent(fs::read_dir(self.home.join(FETCHED)))?.into_iter().flatten() {
             let file = file?;
             let name = file.file_name().to_string_lossy().into_owned();
-            if name.ends_with(UNFINISHED) {
-                fs::remove_file(file.path())?;
+            let is_abandoned = || fs::File::open(file.path()).is_ok_and(|it| it.try_lock().is_ok());
+            if name.ends_with(UNFINISHED) && is_abandoned() {
+                unless_absent(fs::remove_file(file.path()))?;
             }
             salts.extend(name.strip_suffix(".wasm").and_then(|salt| salt.parse::<Digest>().ok()));
         }
@@ -255,6 +259,16 @@ mod tests {
         let (urls, home) = (BTreeMap::from_iter((0..).zip(urls)), TempDir::new().unwrap());
         let settings = json!({ "producers": urls, "validators": urls }).to_string();
         (open(&home, &settings), home)
+    }
+
+    #[test]
+    fn another_instance_clears_away_only_downloads_that_have_been_abandoned() {
+        let home = TempDir::new().unwrap();
+        let [node, check] = [(); 2].map(|()| open(&home, r#"{"producers": {}}"#));
+        let running = node.new_file().unwrap();
+        let abandoned = node.new_file().unwrap().keep().unwrap().1;
+        check.held().unwrap();
+        assert_eq!((running.path().exists(), abandoned.exists()), (true, false));
     }
 
     fn open(home: &TempDir, settings: &str) -> Sources {

@@ -4,10 +4,17 @@
 use anyhow::{Context, bail};
 use clap::Parser;
 use lattice_api::client::Client;
-use std::{collections::VecDeque, fs, path::PathBuf, time::Duration};
+use std::{
+    collections::VecDeque,
+    fs,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 use wasm_chain::{Fault, Follower};
 
 const POLL: Duration = Duration::from_millis(200);
+/// A node that has failed rests for so many times what that took, or one that hangs would slow each round.
+const REST: u32 = 10;
 
 #[derive(Parser)]
 struct Args {
@@ -29,8 +36,16 @@ async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let genesis = fs::read(&args.genesis).context("cannot read the genesis file")?;
     let mut follower = Follower::open(serde_json::from_slice(&genesis)?, args.books, args.adopt)?;
-    let mut nodes = VecDeque::from_iter(args.nodes.iter().map(|url| (Client::new(url), None)));
+    let mut nodes = VecDeque::from_iter(
+        args.nodes.iter().map(|url| (Client::new(url), None::<(String, Instant)>)),
+    );
     while let Some((node, last_failure)) = nodes.pop_front() {
+        let asked = Instant::now();
+        let is_resting = last_failure.as_ref().is_some_and(|(_, until)| asked < *until);
+        if is_resting && nodes.iter().any(|(_, failure)| failure.is_none()) {
+            nodes.push_back((node, last_failure));
+            continue;
+        }
         match follower.advance(&node).await {
             Ok(verdicts) if verdicts.is_empty() => {
                 nodes.push_back((node, None));
@@ -45,10 +60,10 @@ async fn main() -> anyhow::Result<()> {
             }
             Err(Fault::Unanswered(cause)) => {
                 let failure = cause.to_string();
-                if last_failure.as_ref() != Some(&failure) {
+                if last_failure.is_none_or(|(last, _)| last != failure) {
                     eprintln!("{}: {failure:?}", node.url());
                 }
-                nodes.push_back((node, Some(failure)));
+                nodes.push_back((node, Some((failure, asked + REST * asked.elapsed()))));
                 tokio::time::sleep(POLL).await;
             }
             Err(Fault::False(cause)) => {
