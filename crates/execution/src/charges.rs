@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 const WASTERS_PART: u64 = 4;
 /// That is enough for about 40 shards that hang the executor.
 const LONGEST_REST_US: u64 = 600_000_000;
+const HEAVY_US: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct Charges(BTreeMap<u16, Charge>);
@@ -40,6 +41,11 @@ impl Charges {
     /// One of its blocks has been answered without trouble.
     pub fn clear(&mut self, shard: u16) {
         self.0.remove(&shard);
+    }
+
+    /// Whether some shard is still charged for what may have been a hang.
+    pub fn is_any_heavy(&self, now_us: u64) -> bool {
+        self.0.values().any(|charge| now_us < charge.until_us && charge.cost_us >= HEAVY_US)
     }
 
     pub fn last_until_us(&self, shard: u16, now_us: u64) -> Option<u64> {

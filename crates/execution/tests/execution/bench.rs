@@ -80,6 +80,8 @@ pub struct Script {
     pub is_worn: bool,
     /// The slots whose blocks hang it.
     pub fatal: Vec<u32>,
+    /// For the calls of each run that was begun.
+    pub call_limits_us: Vec<u64>,
     /// How many of the next slices find their worker gone.
     pub restarts: u32,
     /// The slots whose blocks lack the end of their data.
@@ -112,6 +114,10 @@ fn take_one(count: &mut u32) -> bool {
 
 impl Meter for Scripted {
     type Run = Run;
+
+    fn limit_calls(&mut self, time_us: u64) {
+        self.0.borrow_mut().call_limits_us.push(time_us);
+    }
 
     fn probe(&mut self) -> u32 {
         let mut script = self.0.borrow_mut();

@@ -224,17 +224,19 @@ fn the_first_hangs_of_other_shards_do_not_use_up_a_shards_rest() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for 6 hangs")]
-fn known_issue_shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
+fn shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
     let mut bench = Bench::with(&[]);
     bench.script().slowness = 3.0;
     bench.learn(2000..2010);
     let hangs = (1..=6).map(|shard| of_shard(shard, duty(Check, shard.into(), 300_000)));
     let duties: Vec<_> = hangs.chain([duty(Check, 10, 300_000)]).collect();
+    bench.script().call_limits_us.clear();
     let begun = order_of_work(&mut bench, &duties);
     let hangs = begun.iter().position(|&slot| slot == 10).expect("the block starves");
-    // A hang takes 12 s on this machine.
-    assert!(12 * hangs < 60, "it waits for {hangs} hangs");
+    let limits_us = bench.script().call_limits_us.clone();
+    assert!(limits_us[..hangs].iter().sum::<u64>() < 45 * SECOND, "{limits_us:?}");
+    // The longest good block takes 2.4 s on this machine.
+    assert!(limits_us[hangs] > 4 * SECOND, "{limits_us:?}");
 }
 
 #[test]
