@@ -27,12 +27,12 @@ If such a crowd times out on a source that had been serving the backlog, those t
 A second run of the 38 shards, on a host with a load of about 400 on 32 cores, still rejected 5 blocks. I kept no logs. The likely cause is that slow heights cut the wait to 15 s, which a test then showed.
 They no longer cut it below what the shard's last fetch needed (`slow_heights_leave_a_store_the_time_that_it_is_known_to_need`).
 
-**The planner is not mended.** It takes each seat without an answer for a run of 3 s, so a slow store shuts the door on idle lanes. With 38 shards whose fetches hang, real rejections took up to 97 s, where the early passes had kept them to 74 s.
-With `own-queue-blamed-on-the-block.patch` it assumes that of no unanswered block behind a stalled one. In log time, 40 shards then wait 24 s in place of 35 at 22 s, 57 in place of 65 at 28 s, and 51 s on a store that hangs.
-One real run with it took about 68 s on an overloaded host. It is left out because the fault simulations were not run with it.
+**The planner was [mended later](door-shut-by-waits-for-data.md).** It took each seat without an answer for a run of 3 s, so a slow store shuts the door on idle lanes. With 38 shards whose fetches hang, real rejections took up to 97 s, where the early passes had kept them to 74 s.
+With a patch it assumes that of no unanswered block behind a stalled one. In log time, 40 shards then wait 24 s in place of 35 at 22 s, 57 in place of 65 at 28 s, and 51 s on a store that hangs.
+One real run with it took about 68 s on an overloaded host. It was left out at first, because the fault simulations were not run with it.
 
 **Tests.** `crates/execution/src/data/tests.rs` sweeps four kinds of store. `a_block_that_waits_in_a_moving_line_is_not_missing` had asserted the 10 s.
 
 **Cost.** A missing block behind a queue is rejected up to 20 s later. A node can have 160 fetches under way for 40 shards, where it had 72.
 
-**Left.** A store whose requests share a line, and whose first four take over 20 s, looks like one that hangs, and a burst on it is rejected. All shards together can swamp a line in the same way. A burst of 24 blocks at 20 s takes 61 s.
+**Left** until [the scouts](scouts-for-swamped-stores.md). A store whose requests share a line, and whose first four take over 20 s, looks like one that hangs, and a burst on it is rejected. All shards together can swamp a line in the same way. A burst of 24 blocks at 20 s takes 61 s.

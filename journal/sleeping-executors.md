@@ -65,6 +65,19 @@ and four nodes rejected a good block as `unavailable`, with no broken executor a
 
 A false alarm now takes a neighbour that interrupts after every 30 µs and also takes two-thirds of the core. A fair scheduler does not grant both, but a real-time priority would.
 
+## A call that waits by spinning
+
+I measured whether a better test of yielding could close this. One process did 1 s of work, and another waited for it on the same core, with a worker's niceness. Each figure is of one run.
+
+| The waiter | Its CPU time | CPU in a turn |
+|---|---|---|
+| Yields after each 100 µs | 43 ms | 159 µs |
+| Yields after each 1 ms | 318 ms | 992 µs |
+| Never yields | 329 ms | 4.8 ms |
+
+The last row hides two-thirds, and is to the kernel exactly an honest lane beside a busy neighbour. So neither a wider limit on turns nor a filter that disables `sched_yield` closes it, and a limit of 159 µs would take in the honest lanes of the table above.
+Only the contract rules such an executor out. `known_issue_so_is_spinning_between_yields` has the first row.
+
 ## What is left
 
 - One call that sleeps for over 4/3 of `overrun` in a worker still ends as a hang. The lane passes, the log says that the call slept, and the fault is `executor`.

@@ -30,4 +30,4 @@ I also ended the shared process as soon as one fetch had blocked its thread for 
 
 **Cost.** One more process for each node. `data_source` may be called several times, and a source no longer shares memory with the node's `main`.
 
-**Left.** `main_with_trusted` keeps its source on the node's threads. Where a store is locked, a block that poisons the source can poison each new process before a good block's turn.
+**Left.** The further processes broke sources that 0.5.0 ran, and [are gone](one-instance-of-a-source.md). `main_with_trusted` keeps its source on the node's threads. Where a store is locked, a block that poisons the source can poison each new process before a good block's turn.

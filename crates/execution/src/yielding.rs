@@ -58,3 +58,12 @@ fn only_tiny_turns_far_apart_are_yielding() {
         assert_eq!(thread.judge(total), is_yielding, "{lost} turns of {each_us} µs");
     }
 }
+
+/// An honest lane has such turns too, beside a neighbour that keeps waking and others that compute.
+#[test]
+#[should_panic(expected = "it hides time")]
+fn known_issue_so_is_spinning_between_yields() {
+    let first = Turns { at: Instant::now(), cpu: Duration::ZERO, lost: 0 };
+    let (at, cpu) = (first.at + Duration::from_secs(1), Duration::from_millis(43));
+    assert!(Yielding::since(first).judge(Turns { at, cpu, lost: 270 }), "it hides time");
+}

@@ -44,7 +44,11 @@ fn a_lane_that_cannot_run_blocks_costs_no_good_one() {
 #[test]
 #[should_panic(expected = "blocks missed their minute")]
 fn known_issue_nor_does_a_stuck_lane_delay_one() {
-    assert_all_accepted_in_time(&with_one_down_and("withhold"));
+    let records = with_one_down_and("withhold");
+    let is_done_soon =
+        |it: &BlockRecord| it.final_s.is_some_and(|s| s <= it.submitted_s.max(150.0) + 60.0);
+    assert!(records.blocks.iter().all(is_done_soon), "blocks wait on after the lane is back");
+    assert_all_accepted_in_time(&records);
 }
 
 /// Whoever is asked backs a bad block here, so a third that covers for it is one liar too many.

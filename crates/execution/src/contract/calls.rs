@@ -72,7 +72,7 @@ impl Calls {
         let (how, _) = spent.into_iter().find(|&(_, time)| time > HANG)?;
         let remedy = match call.check() {
             Check::Fetch => {
-                "Wait with `.await`. A node can end a fetch that blocks its thread only with its whole process."
+                "Wait with `.await`. A node cannot cancel a fetch that blocks its thread."
             }
             Check::Release => "Return soon. Nothing else is released meanwhile.",
             _ => DEADLY,

@@ -31,6 +31,7 @@ const LOOK: Duration = Duration::from_millis(100);
 const STACK_BYTES: usize = 8 << 20;
 /// After a crash, every shard's blocks wait for the lane's new worker, and they have a minute.
 const LONGEST_START: Duration = Duration::from_secs(30);
+const LONGEST_OPENING: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -113,6 +114,16 @@ fn check_start(time: Duration) -> Outcome {
     if time > LONGEST_START { breach(found, remedy) } else { Ok(found) }
 }
 
+fn check_opening(time: Duration) -> Result<(), Breach> {
+    let remedy =
+        "Open within 20 s. After a block has crashed the source, all shards wait for that twice.";
+    if time > LONGEST_OPENING {
+        breach(format!("`data_source` took {time:.1?}"), remedy)
+    } else {
+        Ok(())
+    }
+}
+
 fn watch_checks<E: Executor>(
     mut lane: impl Meter + Send + 'static,
     executor: impl Fn() -> E,
@@ -149,10 +160,14 @@ fn check_all<E: Executor>(
     calls: &Calls,
     tell: impl Fn(Check, Outcome),
 ) {
+    let began = Instant::now();
     let mut fetching = match Fetching::open(E::data_source(), calls) {
         Ok(fetching) => fetching,
         Err(breach) => return tell(Check::Fetch, Err(breach)),
     };
+    if let Err(breach) = check_opening(began.elapsed()) {
+        tell(Check::Start, Err(breach));
+    }
     let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block));
     let has_data = !matches!(fetched, Some(Err(_)));
     fetched.into_iter().for_each(|outcome| tell(Check::Fetch, outcome));

@@ -13,8 +13,6 @@ use std::{
 
 /// Far more blocks than are open.
 const REMEMBERED: usize = 4096;
-/// One beside other calls, and one alone.
-const FEWEST_DEATHS: u32 = 2;
 /// A suspect must last for half as long again as it had, and this much more.
 const TRIALS_MARGIN: Duration = Duration::from_secs(1);
 
@@ -22,8 +20,6 @@ const TRIALS_MARGIN: Duration = Duration::from_secs(1);
 pub(super) struct Triage {
     /// In the order of their coming.
     calls: Vec<Entry>,
-    /// Of processes, since a call was last blamed.
-    deaths: u32,
     /// It has the process to itself.
     alone: Option<Subject>,
     /// Those that have cost a process, and those that are not made again. The latest come first.
@@ -86,7 +82,7 @@ impl Triage {
             .filter(|it| !self.resting.contains(&it.subject.shard()))
             .partition(|it| it.trial.is_some());
         self.alone =
-            suspects.first().map(|it| it.subject).filter(|_| is_empty && suspects.len() == 1);
+            suspects.first().map(|it| it.subject).filter(|_| is_empty && suspects.len() <= 2);
         let kept_back =
             suspects.split_off(if on_trial.is_some() { 0 } else { suspects.len().div_ceil(2) });
         // Further fatal blocks of a suspect's shard would spoil the others' trials.
@@ -102,7 +98,6 @@ impl Triage {
     /// The process has ended by itself. A call `was_at_work` unless it was waiting at an `.await`.
     pub fn note_death(&mut self, now: Duration, was_at_work: impl Fn(Subject) -> bool) {
         self.calls.iter_mut().for_each(|call| call.trial = None);
-        self.deaths += 1;
         let mut lost = Vec::from_iter(self.calls.iter_mut().filter(|it| it.began.is_some()));
         let is_repeated = lost.iter().any(|it| it.suspicion > 0);
         if let [only] = &lost[..]
@@ -141,10 +136,7 @@ impl Triage {
     }
 
     fn blame(&mut self, subject: Subject, is_final: bool) {
-        let was_costly = std::mem::take(&mut self.deaths) > FEWEST_DEATHS;
-        if was_costly
-            || self.warned.iter().any(|&it| it.shard() == subject.shard() && it != subject)
-        {
+        if self.warned.iter().any(|&it| it.shard() == subject.shard() && it != subject) {
             self.resting.insert(subject.shard());
         }
         for list in [&mut self.warned].into_iter().chain(is_final.then_some(&mut self.banned)) {

@@ -72,7 +72,7 @@ impl Story {
         }
     }
 
-    /// A bad block is tried for 30 s. A good one is tried until it comes, and must never be banned.
+    /// A bad block is tried for 30 s, which an abort begins anew. A good one is tried until it comes.
     fn play(self) -> Ending {
         let (mut errands, mut process) = (Errands::default(), Process::default());
         let ((answered, answers), mut wishes) = (mpsc::channel(), Vec::<(Block, _)>::new());
@@ -85,7 +85,8 @@ impl Story {
         }
         let mut lacking = due.iter().filter(|it| !self.is_bad(&it.1)).count();
         for now in 0..1000 * TICKS_PER_S {
-            wishes.retain(|(it, _)| !self.is_bad(it) || now < it.units + 30 * TICKS_PER_S);
+            let is_spared = |it: &Block| !self.is_bad(it) || ABORTS.contains(&self.harm);
+            wishes.retain(|(it, _)| is_spared(it) || now < it.units + 30 * TICKS_PER_S);
             errands.let_pass(Duration::from_secs(1) / TICKS_PER_S as u32);
             for (_, block) in due.extract_if(.., |it| it.0 <= now) {
                 let (answered, (wish, cancel)) = (answered.clone(), Cancel::new());
