@@ -168,7 +168,7 @@ impl Need {
 
     pub fn note_error(&mut self, now_us: u64) {
         self.rests_until_us = now_us + back_off_us(self.errors);
-        self.errors += 1;
+        (self.errors, self.is_held_up) = (self.errors + 1, false);
         self.exhausted_us = (self.errors >= FEWEST_TRIES).then_some(now_us);
     }
 

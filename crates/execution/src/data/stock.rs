@@ -111,6 +111,9 @@ impl Stock {
 
     pub fn note_progress(&mut self, block: BlockRef, progress: Progress) {
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
+        if let Progress::Lost = progress {
+            self.places.of(block.shard).scout.take_if(|scout| scout.block == block);
+        }
         need.note_progress(progress);
     }
 
