@@ -41,7 +41,7 @@ The longest wait in seconds, in log time with the real ledger and planner. X is 
 
 **Tests.** `crates/execution/src/data/tests.rs`, above all `nor_does_one_that_needs_over_20_s_for_its_first_four`, `a_store_that_falls_silent_within_a_burst_makes_no_verdict_late` and `forty_shards_that_overload_one_store_lose_no_block`.
 
-**Cost.** The rows that rose. A shard's new blocks wait up to 22 s while its scout is out. A store that is swamped loses 30 s of work, and again after each minute.
+**Cost.** The rows that rose. A shard's new blocks wait up to 22 s while its scout is out. A store that is swamped loses 30 s of work, again a minute later, and then every three minutes.
 
 **Left.**
 

@@ -12,8 +12,8 @@ const PLACES: usize = 4;
 const LONGEST_WAIT_US: u64 = 20_000_000;
 /// Nor does any once the line has stood for so long. That leaves them their time, and a scout some too.
 const LONGEST_STALL_US: u64 = 10_000_000;
-/// Neither holds for this long after a scout has succeeded.
-const SWAMPED_FOR_US: u64 = 60_000_000;
+/// Neither holds for this long after a scout has succeeded. The first may only have seen an outage end.
+const SWAMPED_FOR_US: (u64, u64) = (60_000_000, 180_000_000);
 /// The store then gets as many fetches as it can serve in this time.
 const SAFE_US: u64 = 20_000_000;
 /// For this long after its store was last seen to hang, a shard sends no scout.
@@ -91,7 +91,9 @@ impl Shard {
         let safe_places = self.taken as u64 * SAFE_US / time_us.max(1);
         (self.safe_places, self.moved_us) = ((safe_places as usize).clamp(1, PLACES), now_us);
         if self.is_scout(block) {
-            (self.scout, self.swamped_until_us) = (None, now_us + SWAMPED_FOR_US);
+            let is_again = self.is_swamped(now_us.saturating_sub(SWAMPED_FOR_US.1));
+            let time_us = if is_again { SWAMPED_FOR_US.1 } else { SWAMPED_FOR_US.0 };
+            (self.scout, self.swamped_until_us) = (None, now_us + time_us);
         } else if self.latest.was_slow() {
             self.silent_until_us = 0;
             self.scout.iter_mut().for_each(|scout| scout.tried = <_>::default());

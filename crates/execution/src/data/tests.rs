@@ -256,5 +256,5 @@ fn forty_shards_that_overload_one_store_lose_no_block() {
 #[test]
 #[should_panic(expected = "Unchecked")]
 fn known_issue_nor_do_they_if_their_backlog_takes_over_five_minutes() {
-    among_forty_shards_s(Store::NarrowLine(4));
+    among_forty_shards_s(Store::FewThreads(2));
 }
