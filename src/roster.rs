@@ -96,7 +96,7 @@ impl Watcher {
         let Some(finality) = settled.finality.as_ref().filter(|_| is_ready) else {
             return Ok((state, Vec::new()));
         };
-        let approvals = clerk.approvals(&gap, ledger);
+        let approvals = clerk.approvals(&gap, ledger, finality.header.height);
         let proposal = clerk.proposal(&gap, ledger, finality.header.height);
         if approvals.is_empty() && proposal.is_none() {
             return Ok((state, Vec::new()));

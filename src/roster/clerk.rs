@@ -20,6 +20,8 @@ pub struct Clerk {
     me: ValidatorId,
     /// The last turn in which it proposed.
     turn: Option<u64>,
+    /// The seatings whose newcomers it has seen asked to arrive in vain.
+    absent: Vec<Change>,
 }
 
 /// A part of one group, with the mark or the rules that it requires.
@@ -69,6 +71,20 @@ fn is_in_hand(change: &Change, matching: &[&OpenMotion], ledger: &Ledger, height
         || (change.gives_a_seat() && holders().any(awaits_it))
 }
 
+/// Whether the newcomer of this seating has long been asked to arrive.
+fn is_overdue(seating: &Change, ledger: &Ledger, height: u64) -> bool {
+    ledger.open_motions().any(|open| {
+        open.approved_height.is_some_and(|since| height >= since + PATIENCE_HEIGHTS)
+            && open.motion.changes.contains(seating)
+            && seating.validator().is_some_and(|seat| !open.arrived.contains(seat))
+            && ledger.novices_awaited_by(open).is_empty()
+    })
+}
+
+fn seats_in_a_part(ledger: &Ledger) -> usize {
+    ledger.rules().seats_given_at_once().min(MOST_IN_A_PART)
+}
+
 /// Why a motion that has long had its quorum has not passed.
 fn hindrance(open: &OpenMotion, ledger: &Ledger, height: u64) -> Option<String> {
     open.approved_height.filter(|since| height >= since + PATIENCE_HEIGHTS)?;
@@ -86,19 +102,33 @@ pub fn hindrances(gap: &Gap, ledger: &Ledger, height: u64) -> BTreeSet<String> {
 
 impl Clerk {
     pub fn new(me: ValidatorId) -> Self {
-        Self { me, turn: None }
+        Self { me, turn: None, absent: Vec::new() }
     }
 
     /// The oldest comes first, so that all help the same motions to their quorums.
-    pub fn approvals(&self, gap: &Gap, ledger: &Ledger) -> Vec<Digest> {
+    pub fn approvals(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Vec<Digest> {
+        let is_absent = |it: &&Change| self.absent.contains(it) || is_overdue(it, ledger, height);
+        self.absent = gap.seatings.iter().filter(is_absent).cloned().collect();
         let is_due = |open: &&OpenMotion| {
             open.approved_height.is_none()
                 && !open.approvals.contains(self.me)
                 && matches(open, gap, ledger)
+                && !self.splits_needlessly(open, gap, ledger)
         };
         let mut due = Vec::from_iter(ledger.open_motions().filter(is_due));
         due.sort_by_key(|open| open.expires_us);
         due.into_iter().map(|open| open.id).collect()
+    }
+
+    /// With a part of an election, liars could seat their newcomers and keep their leavers. One who does
+    /// not arrive is among the elected set's faulty already.
+    fn splits_needlessly(&self, open: &OpenMotion, gap: &Gap, ledger: &Ledger) -> bool {
+        let is_held = |change: &Change| open.motion.changes.contains(change);
+        [&gap.seatings, &gap.vacatings].into_iter().any(|group| {
+            group.len() <= seats_in_a_part(ledger)
+                && group.iter().any(is_held)
+                && !group.iter().all(|it| is_held(it) || self.absent.contains(it))
+        })
     }
 
     /// Its next motion, which may only withdraw one that the roster has outdated.
@@ -138,7 +168,7 @@ fn lot(turn: u64, seat: ValidatorId) -> Digest {
 /// What is not in hand, in parts that each fit a motion. The first of every group comes first.
 fn parts(gap: &Gap, ledger: &Ledger, height: u64) -> Vec<Vec<Change>> {
     let matching = Vec::from_iter(ledger.open_motions().filter(|it| matches(it, gap, ledger)));
-    let at_once = ledger.rules().seats_given_at_once().min(MOST_IN_A_PART);
+    let at_once = seats_in_a_part(ledger);
     let mut parts = Vec::new();
     for group in gap.groups() {
         let left = group.iter().filter(|change| !is_in_hand(change, &matching, ledger, height));

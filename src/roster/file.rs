@@ -1,13 +1,13 @@
 //! The file in which an operator's own chain node says whom the chain has elected.
 
 use crate::{genesis::check_apart, key_files::parse_reachable};
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use lattice_protocol::{
     Digest, HexBytes, Identity, MAX_AMOUNT, MAX_SHARDS, MAX_VALIDATORS, MIN_VALIDATORS,
     is_signing_key,
 };
 use serde::Deserialize;
-use std::collections::HashMap;
+use std::{collections::HashMap, net::SocketAddr};
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,12 +45,12 @@ pub struct Payment {
 }
 
 impl Roster {
-    /// All that does not depend on the ledger. It skips the keys for which `is_proved` holds, since
+    /// All that does not depend on the ledger. It skips the proofs of seated keys, since
     /// each takes a millisecond. What an operator supplies itself can spoil only its own entry.
     pub fn check(
         &mut self,
         network: &Digest,
-        is_proved: impl Fn(&Identity) -> bool,
+        is_seated: impl Fn(&Identity) -> bool,
     ) -> anyhow::Result<()> {
         let (theirs, count) = (self.network, self.validators.len());
         ensure!(theirs == *network, "it is for the network {theirs}, and this is {network}");
@@ -68,32 +68,60 @@ impl Roster {
         }
         for (at, elected) in self.validators.iter_mut().enumerate() {
             elected.check().with_context(|| format!("validators[{at}]"))?;
-            elected.flaw = elected.check_operator(&is_proved).err().map(|it| format!("{it:#}"));
+            elected.flaw = elected.check_operator(&is_seated).err().map(|it| format!("{it:#}"));
         }
-        let first_sound = self.validators.iter().position(|it| it.flaw.is_none()).unwrap_or(0);
-        let (mut keys, mut addresses) = (HashMap::new(), HashMap::new());
-        for (at, elected) in self.validators.iter().enumerate().filter(|it| it.1.flaw.is_none()) {
-            for first in elected.identity.each_key().map(|key| keys.insert(key, at)) {
-                first.map_or(Ok(()), |first| {
-                    Err(anyhow!("validators[{first}] and validators[{at}] have the same key"))
-                })?;
-            }
-            // Beside the first, any other address shows whether it is of the same family.
-            let other =
-                addresses.insert(elected.address.to_ascii_lowercase(), at).unwrap_or(first_sound);
-            if other != at {
-                check_apart(&self.validators[other].address, &elected.address)
-                    .map_err(|clash| anyhow!("validators[{other}] and validators[{at}] {clash}"))?;
-            }
-        }
+        self.mark_clashes(is_seated);
         Ok(())
+    }
+
+    /// Of two that clash, a seated one stays sound. The file's order decides nothing, so all nodes agree.
+    fn mark_clashes(&mut self, is_seated: impl Fn(&Identity) -> bool) {
+        let mut sound =
+            Vec::from_iter(self.validators.iter().enumerate().filter(|it| it.1.flaw.is_none()));
+        sound.sort_by_cached_key(|(_, it)| {
+            (!is_seated(&it.identity), it.identity.signing_key.0, &it.address)
+        });
+        let seated = sound.iter().filter(|(_, it)| is_seated(&it.identity));
+        let usual = of_usual_family(seated).or(of_usual_family(sound.iter()));
+        let (mut keys, mut addresses, mut flaws) = (HashMap::new(), HashMap::new(), Vec::new());
+        for (at, elected) in sound {
+            let (own_keys, address) =
+                (elected.identity.each_key(), elected.address.to_ascii_lowercase());
+            let same_key = own_keys.iter().find_map(|key| keys.get(key).copied());
+            let mut others =
+                addresses.get(&address).copied().into_iter().chain(usual.filter(|&it| it != at));
+            let clash_with = |other: usize| {
+                Some((other, check_apart(&self.validators[other].address, &elected.address).err()?))
+            };
+            match same_key
+                .map(|other| (other, "have the same key".into()))
+                .or(others.find_map(clash_with))
+            {
+                Some((other, clash)) => {
+                    flaws.push((at, format!("it and validators[{other}] {clash}")))
+                }
+                None => {
+                    keys.extend(own_keys.map(|key| (key, at)));
+                    addresses.insert(address, at);
+                }
+            }
+        }
+        flaws.into_iter().for_each(|(at, flaw)| self.validators[at].flaw = Some(flaw));
     }
 }
 
+/// The place of the first whose IP address is of the family that most have.
+fn of_usual_family<'a>(entries: impl Iterator<Item = &'a (usize, &'a Elected)>) -> Option<usize> {
+    let sockets =
+        entries.filter_map(|(at, it)| Some((*at, it.address.parse::<SocketAddr>().ok()?)));
+    let (v4, v6): (Vec<_>, Vec<_>) = sockets.partition(|(_, socket)| socket.is_ipv4());
+    (if v4.len() >= v6.len() { v4 } else { v6 }).first().map(|&(at, _)| at)
+}
+
 impl Elected {
-    fn check_operator(&self, is_proved: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
+    fn check_operator(&self, is_seated: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
         parse_reachable(&self.address)?;
-        if !is_proved(&self.identity) {
+        if !is_seated(&self.identity) {
             self.identity.check()?;
         }
         Ok(())

@@ -3,7 +3,7 @@ use super::{
     file::{Elected, Payment, Roster},
     gap::{Gap, Holding},
 };
-use lattice_ledger::{Chance, Ledger};
+use lattice_ledger::{Chance, Ledger, with_fitting_rules};
 use lattice_protocol::{
     Approval, Change, Custody, Digest, Entry, Expiry, Hello, HexBytes, INITIAL_STAKE, Identity,
     Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
@@ -117,7 +117,11 @@ impl Network {
                 proposals.extend(clerk.proposal(&gap, &self.ledger, self.height));
                 let approve = |motion| Petition::Approval(signed(Approval { validator, motion }));
                 others.extend(
-                    clerk.approvals(&gap, &self.ledger).into_iter().map(approve).enumerate(),
+                    clerk
+                        .approvals(&gap, &self.ledger, self.height)
+                        .into_iter()
+                        .map(approve)
+                        .enumerate(),
                 );
                 let custody = (0, Petition::Custody(signed(Custody { validator })));
                 others.extend(self.ledger.is_novice(validator).then_some(custody));
@@ -224,7 +228,7 @@ fn only_a_motion_that_matches_in_every_part_is_approved() {
             network.propose(1, changes.iter().cloned().chain(expiry).collect());
             let gap = network.gap(&wanted).unwrap();
             assert_eq!(
-                Clerk::new(0).approvals(&gap, &network.ledger).len(),
+                Clerk::new(0).approvals(&gap, &network.ledger, network.height).len(),
                 approvals,
                 "{changes:?}"
             );
@@ -291,17 +295,22 @@ fn more_absent_newcomers_than_authors_hold_up_nothing_else_and_are_named() {
 
 #[test]
 fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
-    let spoilers: [(_, fn(&mut Elected)); 4] = [
+    let spoilers: [(_, fn(&mut Elected)); 7] = [
         ("its proof", |it| it.identity.signing_key = producer(0)),
         ("its proof", |it| it.identity.signing_key = elected(3).identity.signing_key),
         ("have lost their seat", |it| *it = elected(0)),
         ("validators[0]", |it| it.address = "no port".into()),
+        ("IPv4 and IPv6", |it| it.address = "[::1]:7600".into()),
+        ("the same address", |it| it.address = "HOST4:7600".into()),
+        ("the same key", |it| it.identity = elected(3).identity),
     ];
     for (cause, spoil) in spoilers {
         let (mut network, mut wanted) = (Network::new(4), roster([9, 3, 4, 5]));
         network.follow(&roster(1..5), 200);
+        wanted.validators[1].address = "127.0.0.1:7600".into();
         spoil(&mut wanted.validators[0]);
-        wanted.check(&Digest::default(), |_| false).unwrap();
+        let is_seated = |it: &Identity| (1..5).any(|operator| elected(operator).identity == *it);
+        wanted.check(&Digest::default(), is_seated).unwrap();
         network.follow(&wanted, 400);
         assert_eq!(network.keys(), keys(&roster(2..6)));
         let unfit = network.gap(&wanted).unwrap().unfit;
@@ -335,8 +344,6 @@ fn a_wrong_roster_is_refused_with_its_cause() {
     let says = |cause: &str, edit| assert!(refusal(edit).contains(cause), "{}", refusal(edit));
     says("is for the network", &|it| it.network.0[0] = 1);
     says("lists 0 validators", &|it| it.validators.clear());
-    says("validators[0] and validators[5] have the same key", &|it| it.validators.push(elected(1)));
-    says("have the same address", &|it| it.validators[4].address = "HOST2:7600".into());
     says("lacks stake change number 0", &|it| {
         it.validators[0].stake_changes.push(Payment { number: 1, amount: 5 });
     });
@@ -345,4 +352,63 @@ fn a_wrong_roster_is_refused_with_its_cause() {
     says("producers[0] is not a valid", &|it| {
         it.producers = Some(vec![Some(HexBytes([0; 32])); 2])
     });
+}
+
+impl Network {
+    /// The sets that it has on its way, after the present one.
+    fn sets_towards(&mut self, roster: &Roster, heights: u64) -> Vec<BTreeSet<[u8; 32]>> {
+        let mut sets = vec![self.keys()];
+        for _ in 0..heights / 16 {
+            self.follow(roster, 16);
+            sets.push(self.keys());
+        }
+        sets.dedup();
+        sets.split_off(1)
+    }
+
+    /// As a liar would, ahead of the clerks.
+    fn propose_part(&mut self, author: ValidatorId, change: Change) {
+        let part = with_fitting_rules(&self.ledger.coming_rules(), vec![change]);
+        let expiry = Expiry { time_us: self.ledger.now_us() + 600_000_000 };
+        self.propose(author, [part, vec![expiry.into()]].concat());
+    }
+}
+
+#[test]
+fn a_liar_cannot_split_an_election_that_fits_one_motion() {
+    for wanted in [roster(3..13), roster(0..13), roster(3..10)] {
+        let mut network = Network::new(10);
+        let first = network.gap(&wanted).unwrap().groups().concat().remove(0);
+        network.propose_part(9, first);
+        network.absent = keys(&roster([9]));
+        assert_eq!(network.sets_towards(&wanted, 400), [keys(&wanted)]);
+    }
+}
+
+/// The first election sends operator 1 away, and the second wants it to stay. So no shorter life of
+/// approvals would keep the two from adding up.
+#[test]
+fn a_change_that_passes_after_the_next_election_leaves_the_set_that_it_would_have_in_time() {
+    let (first, second) = (roster([0].into_iter().chain(2..11)), roster((1..10).chain([11])));
+    for is_late in [false, true] {
+        let mut network = Network::new(10);
+        network.propose_part(9, network.gap(&first).unwrap().seatings.remove(0));
+        network.absent = keys(&roster([9].into_iter().chain(is_late.then_some(10))));
+        network.follow(&first, 64);
+        network.follow(&second, 200);
+        network.absent = keys(&roster([9]));
+        network.follow(&second, 400);
+        assert_eq!(network.keys(), keys(&roster(2..12)));
+    }
+}
+
+/// Two of six lie before, and two after. No way between has under a third of liars whoever they are.
+#[test]
+#[should_panic(expected = "a set on the way has too many liars")]
+fn known_issue_an_election_of_several_steps_keeps_its_liars_to_a_third() {
+    let (leavers, newcomers) = (keys(&roster(0..3)), keys(&roster(6..9)));
+    for set in Network::new(6).sets_towards(&roster(3..9), 600) {
+        let liars = [&leavers, &newcomers].map(|it| set.intersection(it).count().min(2));
+        assert!(liars[0] + liars[1] <= set.len() / 3, "a set on the way has too many liars");
+    }
 }
