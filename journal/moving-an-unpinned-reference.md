@@ -12,7 +12,9 @@
 
 **Cost.** `--unpinned` is ignored. An unpinned reference no longer follows new operators with quicker machines; the alarm `reference-adrift` shows that.
 
-**The tester's script still fails.** Its scenario asks for no pin, and its liars lie from the start. Seventeen quick machines and four slow ones write the same claims, so no rule on claims can tell.
+A scenario was the last way to make a genesis without a pin, so `pin_reference = false` is ignored too, with a warning. That, and no new rule, is why the tester's script now passes. In its network, simulated with a real free reference, liars who begin 10 s after the start leave estimates 1.23 times off over 100 minutes (`a_third_moves_the_reference_neither…`).
+
+**What no rule can mend** is an old genesis whose liars lie from their first hello. Seventeen quick machines and four slow ones write the same claims, so no rule on claims can tell.
 Even a perfect flag would not do: without the seven, the median of the other fourteen is still a quick machine.
 
 ## Flagging a steady claim to be faster: tried, not built
@@ -27,3 +29,6 @@ Such a validator's readings arrive later than it claims. I took each validator's
 | 21, of whom three have 500 ms of delay | 212 to 799 | 408 to 429 |
 
 The signal is one height. Any limit that catches these liars also flags every distant honest validator, and takes away its say in the reference. And a liar who does not run the block can answer exactly when it claims to. So this stays open, as `known_issue_a_steady_claim_to_be_faster_is_flagged`.
+
+No other flag can work either. A machine that is five times slower than it claims loses at most 2.4 s on a run to `overrun`. If it delays all that it sends so that each message is just that late, it sends what an honest quick machine sends from 1.2 s away, at the same times. The envelope has such machines.
+So the defence is that the claim gains nothing: it changes no estimate, and moves no pinned or running reference.

@@ -73,6 +73,27 @@ fn it_moves_a_free_reference_and_only_blocks_that_are_too_long_by_that_are_rejec
     }
 }
 
+/// The slowest seven of 21 in two tiers claim to be quick from `onset` on.
+fn bias_across_a_gap(onset: &str, duration: &str, change: impl FnOnce(&mut Scenario)) -> f64 {
+    let mut scenario = Scenario::parse(&format!(
+        "duration = '{duration}'
+        network = {{ validators = 21, shards = 2, checkers = 18, pin_reference = false }}
+        hardware.shape = 'two-tier'
+        groups.liars = {{ count = 7, pick = 'slowest' }}
+        event = [{{ at = '{onset}', kind = 'co-scale', group = 'liars', factor = 0.2 }}]"
+    ))
+    .unwrap();
+    change(&mut scenario);
+    Summary::of(&simulate(Plan::new(scenario), Timing::default())).estimate_bias.unwrap()
+}
+
+#[test]
+fn a_third_moves_the_reference_neither_of_a_new_network_nor_of_a_running_unpinned_one() {
+    let new = bias_across_a_gap("0s", "1m", |_| {});
+    let running = bias_across_a_gap("10s", "100m", |scenario| scenario.pin_reference = false);
+    assert!([new, running].iter().all(|bias| (0.75..1.3).contains(bias)), "{new}, {running}");
+}
+
 /// No rule can close this. A third that claims to be slow writes the same log as one that is slow, and
 /// there the median machine really is a slower one. Only a pinned reference tells them apart.
 #[test]

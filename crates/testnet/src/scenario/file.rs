@@ -54,6 +54,7 @@ struct NetworkTable {
     slot: Option<Period>,
     backers: Option<u16>,
     checkers: Option<u16>,
+    /// Ignored, like `genesis --unpinned`.
     pin_reference: Option<bool>,
 }
 
@@ -167,6 +168,11 @@ impl File {
     fn into_scenario(self, text: &str) -> Result<Scenario, Flaw> {
         let (network_span, network) = unwrap_table(self.network);
         let (rules_span, rules) = unwrap_table(self.rules);
+        if network.pin_reference == Some(false) {
+            crate::tell!(
+                "warning: `pin_reference = false` is ignored: a lying third could set an unpinned reference as far off as the machines' speeds differ"
+            );
+        }
         let sized = network.rules();
         check_scenario_rules(&sized).map_err(|cause| (network_span, cause))?;
         let rules = rules.amend(sized);
@@ -198,7 +204,7 @@ impl File {
             sites: check_sites(self.sites, &groups)?,
             groups,
             rules,
-            pin_reference: network.pin_reference.unwrap_or(true),
+            pin_reference: true,
             hardware,
             traffic,
             events: Vec::new(),
