@@ -10,15 +10,17 @@ use super::{
 };
 use crate::timers::TURNS_APART;
 use lattice_protocol::{Committee, ValidatorId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 /// In place of an address: the knock came from [a new port](crate::new_ports).
 const FROM_NEW_PORT: u8 = u8::MAX;
 
 pub struct Whereabouts {
-    /// By peer, the place of the address in use among [`Committee::addresses`].
+    /// By peer, the place of the address in use among [`Self::addresses`].
     in_use: Vec<usize>,
+    /// Moves that have passed. A peer may make one before its handover, which may need its vote.
+    coming: BTreeMap<ValidatorId, String>,
     /// The peers whose address the socket has yet to be told.
     untold: BTreeSet<ValidatorId>,
     /// Those whose newest address is not in use. They get a knock in turns.
@@ -36,26 +38,36 @@ impl Whereabouts {
         let ids = (0..).take(committee.seats().id_space());
         Self {
             in_use: ids.map(|peer| newest(committee, peer)).collect(),
+            coming: BTreeMap::new(),
             untold: committee.seats().ids().filter(|_| committee.era() > 0).collect(),
             expected_to_move: BTreeSet::new(),
             last_turn: None,
         }
     }
 
+    fn addresses<'a>(
+        &'a self,
+        committee: &'a Committee,
+        peer: ValidatorId,
+    ) -> impl Iterator<Item = &'a str> {
+        committee.addresses(peer).chain(self.coming.get(&peer).map(String::as_str))
+    }
+
     pub fn enter(&mut self, old: &Committee, new: &Committee) {
         self.in_use.resize(new.seats().id_space(), 0);
         self.expected_to_move.clear();
         for peer in new.seats().ids() {
-            let address = old.addresses(peer).nth(self.in_use[usize::from(peer)]);
+            let address = self.addresses(old, peer).nth(self.in_use[usize::from(peer)]);
             let kept = new.addresses(peer).position(|each| Some(each) == address);
             self.untold.extend(kept.is_none().then_some(peer));
             self.choose(new, peer, kept.unwrap_or(newest(new, peer)));
         }
+        self.coming.clear();
     }
 
     fn choose(&mut self, committee: &Committee, peer: ValidatorId, place: usize) {
         self.in_use[usize::from(peer)] = place;
-        match place == newest(committee, peer) {
+        match place >= newest(committee, peer) {
             true => self.expected_to_move.remove(&peer),
             false => self.expected_to_move.insert(peer),
         };
@@ -74,10 +86,16 @@ impl Whereabouts {
 }
 
 impl Link {
+    /// Until the era ends, a silent peer is also sought at the last of its addresses here.
+    pub fn expect_moves<'a>(&mut self, moves: impl Iterator<Item = (ValidatorId, &'a str)>) {
+        self.whereabouts.coming.extend(moves.map(|(peer, address)| (peer, address.into())));
+    }
+
     pub(super) fn tell_addresses(&mut self, socket: &mut dyn Socket) {
         for peer in std::mem::take(&mut self.whereabouts.untold) {
             let place = self.whereabouts.in_use[usize::from(peer)];
-            self.committee.addresses(peer).nth(place).inspect(|it| socket.set_address(peer, it));
+            let address = self.whereabouts.addresses(&self.committee, peer).nth(place);
+            address.inspect(|it| socket.set_address(peer, it));
         }
     }
 
@@ -89,7 +107,8 @@ impl Link {
     }
 
     pub(super) fn knock(&mut self, peer: ValidatorId, socket: &mut dyn Socket) {
-        if peer != self.origin.sender && newest(&self.committee, peer) > 0 {
+        let has_several = self.whereabouts.addresses(&self.committee, peer).count() > 1;
+        if peer != self.origin.sender && has_several {
             self.say_everywhere(peer, |place| Control::Knock { place }, socket);
         }
         if self.routes.is_silent(peer) {
@@ -112,7 +131,8 @@ impl Link {
         }
         let (place, in_use) = (usize::from(place), self.whereabouts.in_use[usize::from(peer)]);
         let is_better = place > in_use || (place < in_use && self.routes.is_silent(peer));
-        if let Some(address) = self.committee.addresses(peer).nth(place).filter(|_| is_better) {
+        let address = self.whereabouts.addresses(&self.committee, peer).nth(place);
+        if let Some(address) = address.filter(|_| is_better) {
             tracing::debug!(peer, address, "a validator answers at another of its addresses");
             socket.set_address(peer, address);
             self.whereabouts.choose(&self.committee, peer, place);
@@ -126,8 +146,9 @@ impl Link {
         what: impl Fn(u8) -> Control,
         socket: &mut dyn Socket,
     ) {
-        for (place, address) in (0..).zip(self.committee.clone().addresses(peer)) {
-            socket.send_to(peer, address, &self.sealed(peer, what(place)));
+        let addresses = self.whereabouts.addresses(&self.committee, peer).map(String::from);
+        for (place, address) in (0..).zip(Vec::from_iter(addresses)) {
+            socket.send_to(peer, &address, &self.sealed(peer, what(place)));
         }
     }
 

@@ -208,6 +208,15 @@ impl Network {
         courier.call_the_silent(is_silent, is_urgent, now, socket.as_mut());
     }
 
+    /// The last batch of an era has its moves in its handover, which may not be final yet.
+    pub fn expect_moves(&mut self, ledger: &Ledger) {
+        let scheduled = ledger.scheduled().iter().flat_map(|it| &it.motion.changes);
+        let changes = ledger.handover().into_iter().flatten().chain(scheduled);
+        self.link.expect_moves(
+            changes.filter(|it| !it.gives_a_seat()).filter_map(|it| it.new_address()),
+        );
+    }
+
     /// Answers new operators, and returns their arrivals, unchecked.
     pub fn welcome(&mut self, ledger: &Ledger) -> Vec<Petition> {
         let Self { me, notes, courier, socket, .. } = self;

@@ -195,15 +195,17 @@ async fn known_issue_a_voter_s_folder_alone_keeps_what_another_node_has_just_ser
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the log halts")]
-async fn known_issue_a_bare_quorum_finds_a_node_that_has_moved_before_its_move_is_in_force() {
-    let mut cluster = Cluster::started(1);
-    pass(5).await;
-    cluster.kill(3);
-    cluster.propose(1, vec![Change::Address { validator: 1, address: "moved:1".into() }]).await;
-    cluster.kill(1);
-    cluster.machines[1].address = Some("moved:1".into());
-    cluster.start(1, None);
-    pass(120).await;
-    assert!(cluster.node(1).is_ready(), "the log halts");
+async fn a_bare_quorum_finds_a_node_that_has_moved_before_its_move_is_in_force() {
+    for (delay, restarted) in [(0, 1..2), (5, 1..2), (10, 1..2), (0, 0..3), (10, 0..3)] {
+        let mut cluster = Cluster::started(1);
+        pass(5).await;
+        cluster.kill(3);
+        cluster.propose(1, vec![Change::Address { validator: 1, address: "moved:1".into() }]).await;
+        pass(delay).await;
+        restarted.clone().for_each(|node| cluster.kill(node));
+        cluster.machines[1].address = Some("moved:1".into());
+        restarted.for_each(|node| cluster.start(node, None));
+        pass(55).await;
+        assert!(cluster.node(1).is_ready(), "the log halts, {delay} s after the motion");
+    }
 }
