@@ -5,7 +5,7 @@ mod course;
 mod previous;
 pub mod ratchet;
 pub mod readiness;
-mod roll_call;
+pub mod roll_call;
 pub mod signal;
 mod watch;
 
@@ -207,7 +207,9 @@ impl<'a> Upgrade<'a> {
         let (me, switch) = (self.seat(call.committee()), self.standing_switch());
         let may_be_restored = switch.is_some_and(|Switch { era, .. }| {
             // Otherwise any quorum of the previous release has a node that shows the child the switch.
-            let is_unknown = call.count_with_previous_in(era) <= call.committee().seats().faulty();
+            let informed =
+                call.count(|it, at| matches!(it, Stance::Previous | Stance::Either) && at >= era);
+            let is_unknown = informed <= call.committee().seats().faulty();
             let is_child_deaf = occasion == Occasion::Start && !self.is_previous_prepared;
             (era > call.own_era && is_unknown) || (is_child_deaf && call.tally().upgraded > 0)
         });

@@ -86,9 +86,10 @@ class Upgrade:
         self.revive()
 
     def revive(self) -> None:
-        for seat in set(range(self.fleet.count)) - set(self.fleet.up()):
-            self.fleet.start(seat)
-            self.tell(f"start {seat}")
+        if down := sorted(set(range(self.fleet.count)) - set(self.fleet.up())):
+            for seat in down:
+                self.fleet.start(seat)
+            self.tell(f"start {' '.join(map(str, down))}")
 
     def change_seats(self) -> None:
         """Adds a seat or vacates the last, and does not wait for that to take effect."""
@@ -153,13 +154,18 @@ class Upgrade:
             self.await_verdict()
             time.sleep(self.dice.uniform(0, LONGEST_PAUSE_S))
             self.await_verdict()
+
+    def finish(self) -> None:
+        fleet = self.fleet
         self.revive()
         for seat in sorted(set(fleet.processes) - fleet.upgraded):
             self.install(seat)
             self.await_verdict()
-        # Nodes rest after a failed switch, and a restart ends that.
+        # Nodes without the flag cannot signal. Others rest after a failed switch, until a restart.
+        self.plain_share = 0
         for seat in fleet.up():
-            if "too few validators came" in fleet.log(seat) and not fleet.has_taken_files(seat):
+            is_idle = seat in fleet.plain or "too few validators came" in fleet.log(seat)
+            if is_idle and not fleet.has_taken_files(seat):
                 self.install(seat)
                 self.await_verdict()
         eventually("the switch", lambda: all(map(fleet.has_taken_files, fleet.up())) or None)
@@ -197,6 +203,7 @@ class Upgrade:
             self.watchers = [pool.submit(self.produce, pool), pool.submit(self.inspect)]
             try:
                 self.operate()
+                self.finish()
                 self.is_over.set()
                 for task in itertools.chain(self.watchers, self.clients):
                     task.result()

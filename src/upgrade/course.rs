@@ -84,7 +84,9 @@ impl Standing {
             true => is_quorum(others.for_previous()),
             false => others.for_previous() >= seats.quorum(),
         };
-        let is_due = self.is_called || (!can_previous_go_on && listened >= Listened::ToAll);
+        let is_known =
+            listened >= Listened::ToAll || others.waiting + others.upgraded > seats.faulty();
+        let is_due = self.is_called || (!can_previous_go_on && is_known);
         if (is_due && is_quorum(others.for_this())) || others.upgraded > seats.faulty() {
             return Course::TakeFiles;
         }

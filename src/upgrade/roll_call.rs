@@ -93,10 +93,9 @@ impl RollCall {
         self.lately_heard().map(|it| it.stance).collect()
     }
 
-    /// How many have come to this era with the previous release, and could go on with that.
-    pub fn count_with_previous_in(&self, era: u64) -> usize {
-        let has_previous = |it: &&Heard| matches!(it.stance, Stance::Previous | Stance::Either);
-        self.lately_heard().filter(has_previous).filter(|it| it.era >= Some(era)).count()
+    /// Of those that have named their era.
+    pub fn count(&self, is_such: impl Fn(Stance, u64) -> bool) -> usize {
+        self.lately_heard().filter(|it| it.era.is_some_and(|era| is_such(it.stance, era))).count()
     }
 
     pub async fn round(
@@ -129,14 +128,11 @@ impl RollCall {
         let committee = self.committee().clone();
         let provocation =
             (asking == Asking::AsAStranger).then(|| Mismatch::question(committee.history(), me));
-        for seat in committee.seats().ids().filter(|&seat| seat != me) {
-            if self
-                .heard
-                .get(&seat)
-                .is_some_and(|it| self.lasted + ROUND < it.at + ASKED_AGAIN_AFTER)
-            {
-                continue;
-            }
+        let are_all_due = self.lasted.as_millis().is_multiple_of(ASKED_AGAIN_AFTER.as_millis());
+        let is_silent =
+            |seat| self.heard.get(&seat).is_none_or(|it| it.at + ASKED_AGAIN_AFTER <= self.lasted);
+        let others = committee.seats().ids().filter(|&seat| seat != me);
+        for seat in others.filter(|&seat| are_all_due || is_silent(seat)) {
             for question in self.census.questions(seat).iter().chain(&provocation) {
                 committee.addresses(seat).for_each(|at| self.socket.send_to(seat, at, question));
             }
@@ -189,6 +185,29 @@ mod tests {
             let refusal = [&version.to_be_bytes(), network, &seat.to_be_bytes()].concat();
             call.receive(&refusal, addresses[from], own);
             assert_eq!(call.tally(), Tally { previous: 1, ..Tally::default() });
+        }
+    }
+
+    /// A child that is never asked shows no stranger, and its parent then counts no one.
+    #[tokio::test]
+    async fn a_leader_that_keeps_sending_is_asked_all_the_same() {
+        let (addresses, [mut call, leader, ..]) = four_seats();
+        drop(leader);
+        let leader = std::net::UdpSocket::bind(addresses[1]).unwrap();
+        leader.set_nonblocking(true).unwrap();
+        let network = &call.committee().history().0[..4];
+        let proposal = [&(MESSAGES_VERSION - 1).to_be_bytes(), network, &[0, 1]].concat();
+        let own = CensusAnswer { seat: 0, stance: Stance::Waiting, era: 0 };
+        let (question, mut datagram) = (Mismatch::question(call.committee().history(), 0), [0; 99]);
+        loop {
+            assert!(call.lasted < Duration::from_secs(20), "it was never asked");
+            call.receive(&proposal, addresses[1], own);
+            call.round((0, Stance::Waiting), Asking::AsAStranger).await.unwrap();
+            while let Ok(length) = leader.recv(&mut datagram) {
+                if datagram[..length] == question {
+                    return;
+                }
+            }
         }
     }
 

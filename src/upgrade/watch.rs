@@ -146,8 +146,10 @@ impl Upgrade<'_> {
 
     async fn watch_peers(&self, shown: &Cell<Shown>) -> Occasion {
         loop {
-            let since = shown.get().moved_at;
-            let found = match since.elapsed() > STRANDED_AFTER {
+            let Shown { moved_at: since, is_ready, hears_strangers } = shown.get();
+            // A cold start's hold may follow, and both must fit a minute.
+            let starts_among_strangers = !is_ready && hears_strangers == Some(true);
+            let found = match starts_among_strangers || since.elapsed() > STRANDED_AFTER {
                 true => self.inquire(shown, since).await.unwrap_or(None),
                 false => None,
             };
@@ -194,7 +196,12 @@ impl Upgrade<'_> {
                 // and gets the refusals of an unprepared release.
                 let is_blind = !self.is_previous_prepared
                     || (!has_found_stranger && (tally.previous == 0 || !is_ready));
-                if is_blind && hears_strangers == Some(true) && self.allow_blind_stop() {
+                let is_stranded = since.elapsed() > STRANDED_AFTER + ANSWERED_WITHIN;
+                if is_blind
+                    && is_stranded
+                    && hears_strangers == Some(true)
+                    && self.allow_blind_stop()
+                {
                     return Ok(Some(Occasion::Standstill));
                 }
             }

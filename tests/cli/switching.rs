@@ -222,6 +222,20 @@ async fn a_prompt_restart_waits_for_the_child_of_the_node_that_was_killed() {
     assert!(homes.runs_previous(0).await);
 }
 
+#[tokio::test]
+async fn so_it_does_if_that_child_has_only_the_folder() {
+    let mut homes = Homes::new();
+    let previous = "case $2 in --help) echo --previous;; --key) flock -n 0/data/lock touch ran && exec sleep 300;; esac";
+    homes.folder.write("script", format!("#!/bin/sh\n{previous}\n"));
+    homes.shell("install script previous; mkdir 0/data");
+    let dying_child = std::fs::File::create(homes.folder.path("0/data/lock")).unwrap();
+    dying_child.lock().unwrap();
+    homes.start_on_earlier_files(0);
+    sleep(Duration::from_secs(3)).await;
+    dying_child.unlock().unwrap();
+    assert!(homes.runs_previous(0).await);
+}
+
 #[test]
 fn a_previous_program_that_is_missing_or_of_this_release_is_refused_at_once() {
     let homes = Homes::new();
