@@ -9,9 +9,10 @@ the given-up key to get a seat.
 **Fix.** With `--join`, and with no file that names a seat, it seeks the named key. Once no handover has come for 15 s,
 it turns to another key if that one holds a seat in the latest committee.
 
-The files of the two cases look the same until peers are heard. So a returning founder whose node hears no peer for 15 s
-still starts as the leaver, if the genesis file's key was kept.
+The files of the two cases look the same until peers are heard. At first a returning founder whose node heard no peer for
+15 s still started as the leaver. Now over a third of the seats must first answer in the node's own last era. A node that
+is needed for a quorum has that many, and liars are too few. It asks from its own port, which any firewall passes.
 
-**Tests.** `an_operator_who_returns…` and `a_node_without_data_goes_back…`, in `tests/cli/operators.rs`.
+**Tests.** `an_operator_who_returns…`, `a_founder_who_returns…` and `a_node_without_data_goes_back…`, in `tests/cli/operators.rs`.
 
-**Cost.** A start after a given-up rotation takes 15 to 30 s more.
+**Cost.** A start after a given-up rotation takes 18 to 33 s more.

@@ -4,9 +4,10 @@ use crate::{
     exit::{UNAVAILABLE, Unavailable},
     genesis,
     keyring::KeyFiles,
+    own_address::{last_of_tenure, loopback},
     roster::Watcher,
     signing_record,
-    starting_key::seated_spare,
+    starting_key::{is_latest_era, seated_spare},
     upgrade::{self, Upgrade},
     worker::{self, Placement},
 };
@@ -18,13 +19,15 @@ use lattice_node::{Node, Setup, check_history, find_seat_beside_clients, stored_
 use lattice_process::Process;
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
-    DataFile, Disk, FolderDisk, Known, NO_SEAT, Owner, SigningFile, StoredSuccession, label_folder,
+    DataFile, Disk, FolderDisk, KeptHandovers, Known, NO_SEAT, Owner, SigningFile,
+    StoredSuccession, label_folder,
 };
 use std::{
     future::pending,
     io::{self, Write},
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     path::Path,
+    pin::pin,
     process::ExitCode,
     sync::{Arc, mpsc},
 };
@@ -150,31 +153,30 @@ pub fn run<E: Executor>(
             let Some(listener) = listener else { return pending().await };
             hear_followers_without_a_seat(listener, known, move |news| _ = heard.send(news)).await
         };
-        let mut seek = async |secret: &Secret| {
+        let (mut hearing, mut secret) = (pin!(hearing), secret);
+        let found = loop {
             let (folder, record) = (disk.clone(), signing.clone());
             let shown = || shown.try_recv().ok().map(|it| (it.handovers, it.finality));
-            find_seat_beside_clients(
+            let seeking = find_seat_beside_clients(
                 &committee,
-                secret,
+                &secret,
                 folder,
                 record,
                 &mut *socket,
                 shown,
                 rand::random(),
-            )
-            .await
-        };
-        let sought = tokio::select! {
-            found = seek(&secret) => Ok(found?),
-            spare = seated_spare(&secrets[1..], &committee, disk.clone()) => Err(spare),
-            never = hearing => match never {},
-        };
-        let (found, secret) = match sought {
-            Ok(found) => (found, secret),
-            Err(spare) => {
+            );
+            let spare = tokio::select! {
+                found = seeking => break found?,
+                spare = seated_spare(&secrets[1..], &committee, disk.clone()) => spare,
+                never = &mut hearing => match never {},
+            };
+            drop(socket);
+            if is_latest_era(listen, &committee, &*disk).await? {
                 tracing::warn!(key = %spare.signing_key(), "the named key has no seat, and one beside it has");
-                (seek(&spare).await?, spare)
+                secret = spare;
             }
+            socket = Box::new(UdpSocket::bind(listen, committee.genesis())?);
         };
         let me = found.succession.seat_of(&secret.signing_key());
         let me = me.expect("it returns once the key has a seat");
@@ -234,6 +236,7 @@ struct Memory {
     /// The folder's, if both have lost later committees.
     seat: Option<ValidatorId>,
     names_a_seat: bool,
+    handovers: Vec<Arc<dyn Disk>>,
 }
 
 fn consult_folder(
@@ -264,15 +267,17 @@ fn consult_folder(
         data_folder::check_seat((config, record), (&folder, &ownership), &committee, secrets)?;
     }
     let names_a_seat = ownership.validator.or(signer).is_some_and(|seat| seat != NO_SEAT);
-    Ok(Memory { latest: committee, seat, names_a_seat })
+    let mut handovers: Vec<Arc<dyn Disk>> = vec![folder];
+    handovers.extend(KeptHandovers::view(record).map(|kept| Arc::new(kept) as _));
+    Ok(Memory { latest: committee, seat, names_a_seat, handovers })
 }
 
 /// The key to start with, and the socket to listen on. Any key that the seat has had will do, since
 /// the node finds the present one beside it.
 fn place(
     config: &Config,
-    genesis: &Committee,
-    Memory { latest: known, seat: seat_of_folder, names_a_seat }: Memory,
+    genesis: &Arc<Committee>,
+    Memory { latest: known, seat: seat_of_folder, names_a_seat, handovers }: Memory,
     secrets: &[Secret],
 ) -> anyhow::Result<(Secret, SocketAddr)> {
     let seat_of = |secret| Some((secret, known.seat_of(&Secret::signing_key(secret))?));
@@ -286,9 +291,11 @@ fn place(
     let candidates = if is_newcomer { &secrets[..1] } else { secrets };
     if let Some((secret, me)) = candidates.iter().find_map(seat_of).or_else(recalled) {
         let advertised = || {
-            let member = known.member(me).or(genesis.member(me));
-            let member = member.with_context(|| format!("seat {me} has no address: give --listen"));
-            loopback(&member?.address)
+            let is_seated = secrets.iter().any(|it| known.validator_of(it) == Some(me));
+            let past = (!is_seated).then(|| last_of_tenure(genesis, handovers, (me, secrets)));
+            let present = known.member(me).or(genesis.member(me)).map(|it| it.address.clone());
+            let address = past.flatten().or(present);
+            loopback(&address.with_context(|| format!("seat {me} has no address: give --listen"))?)
         };
         return Ok((secret.clone(), config.listen.map_or_else(advertised, Ok)?));
     }
@@ -301,16 +308,4 @@ fn place(
         "a node that joins needs --listen, with the port of its public key file's address",
     )?;
     Ok((secrets[0].clone(), listen))
-}
-
-/// A genesis file comes from others, so it alone never opens a port to the outside.
-fn loopback(advertised: &str) -> anyhow::Result<SocketAddr> {
-    let own = advertised.to_socket_addrs().into_iter().flatten().find(|at| at.ip().is_loopback());
-    own.with_context(|| {
-        let port = advertised.rsplit(':').next().unwrap_or_default();
-        format!(
-            "other validators will send to {advertised}, but a node listens on loopback unless \
-             told otherwise; give --listen 0.0.0.0:{port} or one of this machine's addresses"
-        )
-    })
 }

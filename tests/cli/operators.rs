@@ -99,21 +99,20 @@ async fn as_root_a_node_warns_when_the_volume_of_its_record_is_nearly_full() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it starts as the leaver")]
-async fn known_issue_a_founder_who_returns_waits_for_peers_however_long_they_are_silent() {
+async fn a_founder_who_returns_waits_for_peers_however_long_they_are_silent() {
     let mut homes = Homes::new();
     homes.shell("mv 3/v.key 3/v.key.retired-0; rm 3/v.pub");
     homes.folder.run("keygen 3/v", 0);
     homes.start_with(3, &["--join", "--listen", &homes.address(3).to_string()]);
     for _ in 0..120 {
-        assert!(homes.client(3).status().await.is_err(), "it starts as the leaver");
+        let seat = homes.client(3).status().await.ok().map(|it| it.validator);
+        assert_ne!(seat, Some(3), "it starts as the leaver");
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "it takes its successor's address")]
-async fn known_issue_a_leaver_keeps_its_own_port() {
+async fn a_leaver_keeps_its_own_port() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     let (new, node) = (homes.address(4).to_string(), format!("--node {}", homes.address(0)));
@@ -130,4 +129,5 @@ async fn known_issue_a_leaver_keeps_its_own_port() {
     homes.kill(3);
     let config = homes.folder.run(&format!("node --print-config {}", homes.flags(3)), 0);
     assert!(!config.contains(&new), "it takes its successor's address");
+    assert!(config.contains(&format!("listen = \"{}\"", homes.address(3))), "{config}");
 }
