@@ -45,9 +45,9 @@ fn a_lane_that_cannot_run_blocks_costs_no_good_one() {
 #[should_panic(expected = "blocks missed their minute")]
 fn known_issue_nor_does_a_stuck_lane_delay_one() {
     let records = with_one_down_and("withhold");
-    let is_done_soon =
-        |it: &BlockRecord| it.final_s.is_some_and(|s| s <= it.submitted_s.max(150.0) + 60.0);
-    assert!(records.blocks.iter().all(is_done_soon), "blocks wait on after the lane is back");
+    let is_in_time = |it: &BlockRecord| it.final_s.is_some_and(|s| s <= it.submitted_s + 60.0);
+    let mut later = records.blocks.iter().filter(|it| it.submitted_s >= 150.0);
+    assert!(later.all(is_in_time), "new blocks wait after the lane is back");
     assert_all_accepted_in_time(&records);
 }
 

@@ -245,6 +245,15 @@ fn so_they_do_on_one_that_hangs_or_nearly_does() {
     assert!(waits_s.iter().all(|&wait_s| wait_s < 60), "a block is late: {waits_s:?}");
 }
 
+/// Blocks that have made way for a scout then get the 30 s that such a store may need.
+#[test]
+#[should_panic(expected = "a block is late")]
+fn known_issue_so_they_do_on_a_very_slow_one_that_falls_silent() {
+    let wait_s = among_forty_shards_s(Store::FallingSilent(25));
+    assert!(wait_s < 80, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a block is late: {wait_s} s");
+}
+
 #[test]
 fn forty_shards_that_overload_one_store_lose_no_block() {
     for store in [Store::NarrowLine(5), Store::FewThreads(4), Store::FewThreads(3)] {

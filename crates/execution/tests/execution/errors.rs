@@ -223,20 +223,34 @@ fn the_first_hangs_of_other_shards_do_not_use_up_a_shards_rest() {
     assert!(waited_s.abs_diff(36) <= 2, "{waited_s}");
 }
 
-#[test]
-fn shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
+/// Of a good block behind the first hangs of so many shards, on a slow machine.
+fn wait_behind_hangs_us(shards: u16) -> u64 {
     let mut bench = Bench::with(&[]);
     bench.script().slowness = 3.0;
     bench.learn(2000..2010);
-    let hangs = (1..=6).map(|shard| of_shard(shard, duty(Check, shard.into(), 300_000)));
+    let hangs =
+        (1..=shards).map(|shard| of_shard(shard, duty(Check, u32::from(shard.min(9)), 300_000)));
     let duties: Vec<_> = hangs.chain([duty(Check, 10, 300_000)]).collect();
     bench.script().call_limits_us.clear();
     let begun = order_of_work(&mut bench, &duties);
-    let hangs = begun.iter().position(|&slot| slot == 10).expect("the block starves");
-    let limits_us = bench.script().call_limits_us.clone();
-    assert!(limits_us[..hangs].iter().sum::<u64>() < 45 * SECOND, "{limits_us:?}");
+    assert_eq!(begun.last(), Some(&10));
+    let (hangs, limits_us) = (usize::from(shards), bench.script().call_limits_us.clone());
     // The longest good block takes 2.4 s on this machine.
     assert!(limits_us[hangs] > 4 * SECOND, "{limits_us:?}");
+    limits_us[..hangs].iter().sum()
+}
+
+#[test]
+fn shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
+    assert!(wait_behind_hangs_us(6) < 45 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "a good block is late")]
+fn known_issue_so_do_twelve_shards_that_begin_to_hang() {
+    let wait_us = wait_behind_hangs_us(12);
+    assert!(wait_us < 65 * SECOND, "it has grown worse: {wait_us}");
+    assert!(wait_us < 60 * SECOND, "a good block is late");
 }
 
 #[test]

@@ -207,3 +207,20 @@ fn a_shard_cannot_poison_every_new_process_first() {
         assert!(ending.longest_wait_s < 55, "{fetch_s} s: {ending:?}");
     }
 }
+
+/// Until its deadline, it looks like a blocking client that waits for a slow store.
+#[test]
+#[should_panic(expected = "good blocks are overdue")]
+fn known_issue_a_fetch_that_hangs_under_a_lock_is_found_before_others_are_due() {
+    let wait_s = Story::of(Harm::HoldsALock).play().longest_wait_s;
+    assert!(wait_s < 35, "good blocks are overdue: {wait_s} s");
+}
+
+/// One crash may have come from outside, so it takes two to blame a block.
+#[test]
+#[should_panic(expected = "other shards are late")]
+fn known_issue_an_abort_costs_no_minute_however_slowly_the_source_opens() {
+    let wait_s = Story { opening_s: 30, ..Story::of(Harm::Aborts) }.play().longest_wait_s;
+    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "other shards are late: {wait_s} s");
+}
