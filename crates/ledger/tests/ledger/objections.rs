@@ -119,3 +119,93 @@ fn a_good_blocks_dispute_waits_for_the_living_however_long_they_have_had_nothing
         assert_eq!(net.report_all(&net.silent(block), block, valid(400)).accepted.len(), 1);
     }
 }
+
+#[test]
+fn a_bad_block_whose_class_comes_late_awaits_no_objection_beyond_its_minute() {
+    for (silence_s, step_s) in (30..54).flat_map(|silence_s| [(silence_s, 1), (silence_s - 8, 2)]) {
+        let mut net = Net::new(4, 1, 1);
+        let (block, _) = net.backed();
+        (0..silence_s / step_s).for_each(|_| _ = net.wait(step_s));
+        let passes = Vec::from_iter(net.silent(block).into_iter().map(|by| pass(by, block)));
+        net.after(step_s * SECOND, &passes);
+        while net.ledger.verdict_count() == 0 {
+            net.wait(step_s);
+        }
+        // Five more heights log the block and serve its verdict.
+        assert!(net.ledger.now_us() + 5 * step_s * SECOND <= 60 * SECOND, "{silence_s} {step_s}");
+    }
+}
+
+/// Of 150 with so many lanes each, so many have objected to blocks of 400 ms. Also one who has
+/// neither objected nor reported.
+fn flood(disputes: usize, lanes: u64) -> (Net, Vec<BlockRef>, ValidatorId) {
+    let mut net = Net::new(150, 1, 4);
+    net.log(&Vec::from_iter((0..150).map(|id| net.lanes(id, lanes))));
+    let blocks = Vec::from_iter((0..disputes).map(|_| net.submit()));
+    let votes = |(opener, &block)| {
+        let readings = (75..150).map(move |by| read(by, block, valid(400)));
+        readings.chain([report(opener, block, timeout())])
+    };
+    let opened = net.log(&Vec::from_iter((0..).zip(&blocks).take(1).flat_map(votes))).opened;
+    assert_eq!(opened, blocks[..1]);
+    net.report_all(&Vec::from_iter(1..disputes as u16), blocks[0], valid(400));
+    net.log(&Vec::from_iter((0..).zip(&blocks).skip(1).flat_map(votes)));
+    assert_eq!(net.ledger.disputes().count(), disputes);
+    (net, blocks, 74)
+}
+
+/// If not, the block is accepted.
+fn gets_a_dispute(net: &mut Net, objector: ValidatorId) -> bool {
+    let block = net.submit();
+    net.log(&[report(objector, block, timeout())]);
+    let effects = net.read_all(&net.unreported(block), block, valid(400));
+    assert_eq!(effects.opened.len() + effects.accepted.len(), 1);
+    effects.opened == [block]
+}
+
+#[test]
+fn only_a_flood_denies_a_dispute_to_an_objector_who_reports_on_nothing_else() {
+    let cases = [(17, 1, 0), (35, 2, 0), (17, 1, 11), (5, 1, 20), (2, 1, 30), (8, 4, 30)];
+    for (most, lanes, age_s) in cases {
+        let opens = [most, most + 1].map(|disputes| {
+            let (mut net, _, withholder) = flood(disputes, lanes);
+            net.wait(age_s);
+            gets_a_dispute(&mut net, withholder)
+        });
+        assert_eq!(opens, [true, false], "{most} disputes of {age_s} s on {lanes} lanes");
+    }
+}
+
+#[test]
+fn a_storm_of_bad_blocks_is_no_such_flood() {
+    let mut net = Net::new(150, 1, 4);
+    let blocks = Vec::from_iter((0..30).map(|_| net.disputed(Class::Bad).0));
+    let is_quiet = |&id: &_| blocks.iter().all(|&block| !net.open(block).has_reported(id));
+    let objector = (0..150).find(is_quiet).unwrap();
+    assert!(gets_a_dispute(&mut net, objector));
+}
+
+#[test]
+fn in_any_flood_one_report_earns_an_objector_its_dispute() {
+    for has_ended in [false, true] {
+        let (mut net, blocks, slowest) = flood(45, 1);
+        net.wait(20);
+        assert!(!gets_a_dispute(&mut net, slowest));
+        let by = if has_ended { net.unreported(blocks[0]) } else { vec![slowest] };
+        let verdicts = net.report_all(&by, blocks[0], valid(400).guarded()).verdicts;
+        assert_eq!(verdicts.len(), usize::from(has_ended));
+        net.wait(8);
+        assert!(gets_a_dispute(&mut net, slowest));
+    }
+}
+
+/// Over `f` votes make a contested block short, but only so that its dispute can judge it.
+#[test]
+fn an_objection_that_a_flood_denies_its_dispute_gets_no_block_accepted_without_a_margin() {
+    let (mut net, _, withholder) = flood(45, 1);
+    let block = net.submit();
+    let last = net.order(block).into_iter().rev().filter(|&id| id != withholder).take(55);
+    net.log(&[report(withholder, block, timeout())]);
+    net.read_all(&Vec::from_iter(last), block, valid(400));
+    assert_eq!(net.open(block).class, None);
+}

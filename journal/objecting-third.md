@@ -1,0 +1,65 @@
+# A third that objects to good blocks, and helps with no dispute
+
+**Found by** sweeps of `silent-objectors`, and [left open](windows-in-a-queue.md) since protocol 4.
+**How it showed.** 235 of its 299 disputed blocks were late, by up to 170 s. Figures are simulated, at 900 validators.
+
+## What the verdict waits for
+
+For the last few of 600 reports. Each can change the verdict: with 599 the objector is not slashed, and P3 rejects the block.
+Beside 299 who withhold, all but one of the honest must run every disputed block.
+
+| | |
+|---|---|
+| One dispute on the second slowest lane | 0.37 s × 2.24 = 0.83 s |
+| One for each objector | 299 × 0.83 = 248 s |
+| They open within | 299 ÷ 6.7 blocks a second = 45 s |
+| So the last waits at least | 203 s |
+
+No plan changes that sum, and each objector already had only one dispute. One of four things had to give.
+
+| Option | Verdict |
+|---|---|
+| Reject at the minute | About 175 good blocks lost. P7 comes before P5 |
+| Slow lanes sign what the quick have found | A report would no longer rest on a run. Not built |
+| No dispute opens while the lanes are full | It would end every such lateness, but a checker that does its work would lose its right to a dispute. Not built |
+| **No dispute for an objector who sits out a flood of them** | Kept. It depends on the objector's own conduct |
+
+## The rule
+
+D1 has it. A denied objection is a vote, like one from the bench, and the block still needs B5's margin or its tie.
+Lanes sign no plain objection, and bad blocks are untouched.
+
+One seed each. Cells are the longest wait, and in brackets the objectors slashed. *Heavy* has blocks of 0.8 s, and *slow* heights of 2 s.
+All rows but the first two have [the planner's first mend](planning-beside-withholders.md).
+
+| A flood is so much work a lane | Usual | Heavy | Slow |
+|---|---|---|---|
+| Before | 230 s (299) | | |
+| 14 s, and the old planner | 159 s | | |
+| No limit | 189 s (299) | | |
+| 14 s, or for the last two 10 s; a denied objector is benched | 35 s (**77**) | 275 s | 238 s |
+| The same without the bench | 35 s (299) | 191 s | 155 s |
+| 14 s, falling to 3 s as the oldest block nears 30 s | | 75 s | 60 s |
+| **10 s, falling to two disputes as it nears 24 s,** and the whole planner | 27 s (299) | 52 s, two seeds | 45 s, two seeds |
+
+The bench lost. It spares an objector the dispute that would slash it, and ends no attack, since a careful third stays just under the limit.
+
+**Wrong guesses.** I expected the limit alone to do: 22 disputes are 20 s of work. They took 60 s and more, since the planner went on counting on the silent.
+And a fixed limit is too high wherever undisputed blocks nearly fill the lanes, so it has to shrink with the time left.
+
+## Cost
+
+- A withholder's false objection in a flood costs it no stake. It is counted as outvoted (N7). One that keeps objecting is slashed in its turn, about one a second.
+- The rule cannot tell a withholder from other software that has just begun to report. Its first report ends the doubt.
+- One more number for each validator in the hashed state.
+
+## What stays late
+
+A third that objects **and reports** keeps all its disputes, and one report in a flood is enough for that: a slow machine can show no more.
+With every lane at work, 299 disputes of 600 runs take 66 s at 0.37 s a run, and 143 s at 0.8 s. Less the 45 s in which they open, the first keeps the minute and the second cannot.
+`known_issue_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports` shows it, with a bound of 120 s.
+A third that sends one report each and withholds the rest brings the 203 s back. No scenario can express that, so it was not run.
+
+`objectors-2000` is of this kind. Its 666 disputes of 1,340 runs are 149 s of all lanes, and open within about 105 s. The lanes took 161 s for them and the other blocks, so it runs at 94% of their limit and waits 52 to 57 s.
+
+**Tests.** `the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute`, which was the known issue, and the one after it. In the ledger, `only_a_flood_denies_a_dispute…` and the three after it.
