@@ -1,7 +1,7 @@
 //! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
 
 use crate::{door::Room, hearing::Hearing, rescue::Rescue, round::Round, task::Priority};
-use lattice_ledger::{Class, Dispute};
+use lattice_ledger::{Class, Dispute, HEIGHTS_WITH_A_ROUND};
 
 /// What one height's booking leaves for the next.
 #[derive(Clone, Debug, Default)]
@@ -22,6 +22,9 @@ impl Booking {
         let mut calls =
             if self.are_seats_behind(&round) { Vec::new() } else { round.seat_overdue(&by_turn) };
         book_the_urgent(&mut round, &by_turn);
+        if !self.is_crowded(&round) {
+            round.call_reserves(&by_turn);
+        }
         let mut crews = round.crews_in_order();
         // In a flood of bad blocks their classes alone fill the lanes, and verdicts come before slashes.
         let is_flood = self.are_seats_behind(&round) && is_storm_coming(&round);
@@ -60,6 +63,12 @@ impl Booking {
         round.forecast.note_load(round.hoped());
     }
 
+    /// Blocks wait at the door. Their ages are then unknown, and haste for the open ones would only
+    /// lengthen that line.
+    fn is_crowded(&self, round: &Round) -> bool {
+        self.room.was_shut_within(round.settings.turns_for_us, round.ledger)
+    }
+
     fn are_seats_behind(&self, round: &Round) -> bool {
         let is_old = |logged_us| round.ledger.now_us() >= logged_us + round.settings.old_seats_us;
         self.room.are_lanes_full
@@ -81,7 +90,18 @@ impl Booking {
         if are_seats_behind && crews.iter().any(|&block| borrows(block)) {
             self.borrowed_us += step_us;
         }
-        crews.iter().copied().filter(|&block| borrows(block) || round.is_closing(block)).collect()
+        // Seats can pass over a busy lane, and a dispute beside a silent third cannot.
+        let unclassed = round.blocks.iter().filter(|open| open.class.is_none());
+        let oldest_us = unclassed.map(|open| round.ledger.age_us(open)).max().unwrap_or(0);
+        let is_most_pressed = |block: usize| {
+            let open = round.blocks[block];
+            open.class == Some(Class::Short)
+                && round.ledger.age_us(open) + settings.dispute_lead_us >= oldest_us
+                && round.is_overdue(block)
+                && !(round.is_late(block) || self.is_crowded(round))
+        };
+        let is_ahead = |&it: &usize| borrows(it) || round.is_closing(it) || is_most_pressed(it);
+        crews.iter().copied().filter(is_ahead).collect()
     }
 }
 
@@ -118,7 +138,7 @@ fn book_the_urgent(round: &mut Round, by_turn: &[usize]) {
     // In a storm there are no lanes for runs that may not be needed. Counts of lanes can be false, but
     // a dispute that is old shows the same.
     let (settings, now_us) = (round.settings, round.ledger.now_us());
-    let old_us = settings.stalled_after_us.max(settings.last_heights * round.forecast.step_us);
+    let old_us = settings.stalled_after_us.max(HEIGHTS_WITH_A_ROUND * round.forecast.step_us);
     let is_old = |(_, it): (_, Dispute)| it.quorum_us.is_none() && now_us >= it.opened_us + old_us;
     if !is_storm_coming(round) && !round.ledger.disputes().any(is_old) {
         bad.into_iter().for_each(|block| round.hasten_class(block));

@@ -5,7 +5,7 @@
 //! no longer at the front. Those count only once a quorum has voted.
 
 use crate::{margins::Goal, settings::Settings};
-use lattice_ledger::{Ledger, OpenBlock, Vote, helps_refuse, rejecting_margin};
+use lattice_ledger::{Ledger, OpenBlock, Vote, Wait, helps_refuse, rejecting_margin};
 use lattice_protocol::ValidatorId;
 use std::collections::BTreeMap;
 
@@ -34,10 +34,10 @@ impl Hearing {
         is_opposed: bool,
         step_us: u64,
     ) -> Self {
-        let (rules, age_us) = (ledger.rules_of(open), ledger.now_us() - open.logged_us);
+        let (rules, age_us) = (ledger.rules_of(open), ledger.age_us(open));
         let is_young = age_us < settings.backers_hearing.of(rules.back_limit_us, step_us);
         let may_be_backed = || !possible_front(ledger, open, |id| open.vote(id)).is_empty();
-        if age_us + settings.last_heights * step_us >= settings.longest_hearing_us {
+        if Wait::Backers.time_left_us(age_us, step_us) == 0 {
             Self::Over
         } else if is_opposed
             && stakes(ledger, open) >= rules.backers.into()

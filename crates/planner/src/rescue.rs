@@ -4,7 +4,7 @@ use crate::{
     round::Round,
     task::{DutyKind, Priority, may_answer},
 };
-use lattice_ledger::{DUE_AGE_US, Phase};
+use lattice_ledger::{OpenBlock, Phase, Wait};
 use lattice_protocol::BlockRef;
 
 /// The latest period of log time, and the old block that everyone runs in it.
@@ -21,9 +21,10 @@ impl Rescue {
         let period = now_us / settings.rescue_every_us;
         if self.period != period {
             // Full lanes explain much of a block's age.
-            let from_us = settings.rescue_from_us << u8::from(are_lanes_full);
+            let age_us = |open: &OpenBlock| round.ledger.age_us(open) >> u8::from(are_lanes_full);
+            let left_us = |open| Wait::Plan.time_left_us(age_us(open), round.forecast.step_us);
             let mut old = round.blocks.clone();
-            old.retain(|open| open.dispute().is_none() && now_us >= open.logged_us + from_us);
+            old.retain(|open| open.dispute().is_none() && left_us(open) == 0);
             old.sort_by_key(|open| open.logged_us);
             // They take turns, or one that no one can answer would keep the others out. A period is
             // used up only by a block.
@@ -66,10 +67,8 @@ impl Round<'_> {
     /// goes to all who could answer in the next, for as many blocks as a batch has room for.
     pub fn ask_while_heights_remain(&mut self, by_turn: &[usize]) {
         let (step_us, rules) = (self.forecast.step_us, self.ledger.rules());
-        let end_us = self.ledger.now_us() + self.settings.last_heights * step_us;
-        let is_short = |&block: &usize| {
-            (self.ledger.now_us()..end_us).contains(&(self.blocks[block].logged_us + DUE_AGE_US))
-        };
+        let is_short =
+            |&block: &usize| self.time_left_us(block, Wait::Rounds) == 0 && !self.is_late(block);
         let most = self.settings.least_entry_limit(rules) / self.ledger.seats().count();
         for block in Vec::from_iter(by_turn.iter().copied().filter(is_short).take(most)) {
             for id in self.everyone() {

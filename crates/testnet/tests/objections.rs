@@ -60,24 +60,33 @@ fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
     }
 }
 
-/// Every dispute then needs the slowest lanes, and they bring those over a minute's work.
+/// Every dispute then needs the slowest lanes.
 #[test]
-fn nor_does_one_that_objects_and_withholds_its_reports() {
-    let records = simulate(Plan::new(cut_short("silent-objectors", 30)), Timing::default());
-    let summary = Summary::of(&records);
-    assert!(summary.false_objections > 0, "{summary}");
-    assert_eq!(summary.whole.good_rejected, 0, "good blocks were rejected\n{summary}");
-    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
-    assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
-    assert!(summary.whole.disputed_wait_s.unwrap().max < 260.0, "{summary}");
+fn the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute() {
+    assert_none_rejected(cut_short("silent-objectors", 30), Timing::default());
 }
 
-/// No order of work can mend this: `journal/windows-in-a-queue.md` has the arithmetic.
+#[test]
+fn so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow() {
+    let mut scenario = cut_short("silent-objectors", 60);
+    let height_interval = Some(Duration::from_secs(2));
+    assert_none_rejected(scenario.clone(), Timing { height_interval, ..Timing::default() });
+    scenario.traffic.work = Duration::from_secs(2);
+    assert_none_rejected(scenario, Timing::default());
+}
+
+/// No order of work can mend this. Over 200 disputes open within 35 s, and each takes 600 runs of
+/// 0.8 s, which is about 100 s of all lanes' time.
 #[test]
 #[should_panic(expected = "disputed blocks missed their minute")]
-fn known_issue_the_blocks_that_such_a_third_disputes_keep_their_minute() {
-    let records = simulate(Plan::new(cut_short("silent-objectors", 30)), Timing::default());
-    assert!(Summary::of(&records).promises_held, "disputed blocks missed their minute");
+fn known_issue_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports() {
+    let mut scenario = cut_short("objector-third", 45);
+    scenario.traffic.work = Duration::from_secs(2);
+    let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
+    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert_eq!((summary.whole.good_rejected, summary.whole.verdicts), (0, summary.whole.blocks));
+    assert!(summary.whole.disputed_wait_s.unwrap().max < 120.0, "{summary}");
+    assert!(summary.promises_held, "disputed blocks missed their minute");
 }
 
 /// A window holds so few terms of such heights that on one seed in 100 the censors lead them all.

@@ -292,3 +292,27 @@ fn a_dispute_does_not_count_on_lanes_that_leave_it_out_however_many_they_are() {
     let is_booked = |&id: &_| net.duty(id, block).is_some_and(|duty| duty.priority <= Booked);
     assert!(net.net.unreported(block).iter().all(is_booked));
 }
+
+#[test]
+fn many_short_runs_do_not_excuse_a_validator_that_is_never_heard() {
+    let mut net = net();
+    let blocks = net.act(|net| [(); 16].map(|()| quick(net)));
+    let workers = Vec::from_iter(0..58);
+    for &block in &blocks {
+        net.report(&workers, block, valid(400).guarded());
+    }
+    let found = (58..VALIDATORS).filter(|&id| net.planner.is_written_off(id)).count();
+    assert!(found >= 20, "{found}");
+}
+
+#[test]
+fn a_short_blocks_dispute_needs_no_loan_to_go_before_blocks_of_its_own_age() {
+    let mut net = Planned::under(Rules { window_us: 200 * SECOND, ..rules(VALIDATORS, 1, 2) });
+    net.act(Net::submit);
+    let block = net.act(quick);
+    net.wait(3);
+    for _ in 0..50 {
+        net.wait(1);
+        assert!(!net.called(block, Seated).is_empty());
+    }
+}

@@ -393,3 +393,26 @@ fn terms_are_short_while_full_lanes_wait_for_a_skip_list_but_not_for_ever() {
     assert!((40..46).contains(&short_terms(25, 120)));
     assert_eq!(short_terms(25, 96), 4);
 }
+
+/// Of so many blocks that one validator each has passed on: how many run the first four urgently.
+fn reserves(blocks: usize, door_percent: u64, age_s: u64) -> [usize; 4] {
+    let mut net = Planned::new(900, 3, 30);
+    net.planner.settings.door = Span::percent(door_percent);
+    let blocks = net.act(|net| Vec::from_iter((0..blocks).map(|_| net.submit())));
+    net.log(Vec::from_iter(blocks.iter().map(|&block| pass(net.net.order(block)[0], block))));
+    net.wait(age_s - 1);
+    std::array::from_fn(|nth| net.called(blocks[nth], Urgent).len())
+}
+
+#[test]
+fn ever_more_reserves_run_an_old_block_up_to_half_of_the_validators() {
+    assert_eq!(reserves(4, 200, 22), [0; 4]);
+    let [first, .., third, fourth] = reserves(4, 200, 23);
+    assert!((140..150).contains(&first) && third >= 140 && fourth == 0, "{first} {third} {fourth}");
+    assert_eq!(reserves(4, 200, 50), [450 - 1, 0, 0, 0]);
+}
+
+#[test]
+fn no_reserves_run_a_block_in_a_queue_or_beside_a_shut_door_or_after_its_minute() {
+    assert_eq!([reserves(12, 200, 30), reserves(4, 0, 30), reserves(4, 200, 57)], [[0; 4]; 3]);
+}
