@@ -12,9 +12,9 @@ hold the best ticket of six terms in a row, and on round trips of 2 s a term tak
 
 The turns need no memory, keep each seat's share, and let liars lead at most `f` terms in a row. Seed 0 then took 35 s, and seeds 0 to 15 took 25 to 38 s.
 
-But three of about 165 other fault tests failed, all among four or five validators. After a restart of all on slow links, the log stood still for
+But four of the 179 other fault tests failed. After a restart of all on slow links, the log stood still for
 40.1 s on average, where the test allows 39.5. With two slow clocks there were 542 heights where there had been 895. My guess is that a
-leader now never follows itself, which one in three did, and each change costs a hop. The third test no longer met the step that it looks for.
+leader now never follows itself, which one in three did, and each change costs a hop. The other two no longer met the events that they look for.
 
 A power cut is an ordinary fault, and has almost none of its minute to spare. This run of luck needs liars, heights of 3 s and one term in 2,000, and
 the turns do nothing for a large network. So the lottery stays.
