@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{files, keyring::KeyFiles, output::Output};
 use anyhow::{anyhow, ensure};
-use lattice_protocol::{Approval, Change, Digest, Motion, Petition, Signed, Succession};
+use lattice_protocol::{Approval, Change, Digest, Motion, Signed, Succession};
 use lattice_testnet::scenario::check_rules;
 use lattice_testnet::tell;
 use std::{
@@ -89,11 +89,10 @@ impl Args {
             let (pending, gone): (Vec<_>, Vec<_>) = ids.partition(|id| network.motion(id).is_ok());
             for id in &pending {
                 let motion = network.motion(id)?.motion.clone();
-                unsent.extend(self.sign(&motion, &network.succession)?.map(Petition::Approval));
+                unsent.extend(self.sign(&motion, &network.succession)?);
                 motions.push(motion);
             }
-            network.send_all(&unsent).await.into_iter().try_for_each(|sent| sent.map(drop))?;
-            network.refresh_after(&unsent).await?;
+            network.approve_all(&unsent).await?.into_iter().flatten().next().map_or(Ok(()), Err)?;
             let (mut shown, dropped) = network.sort_out(gone).await?;
             shown.extend(motions.iter().map(|motion| network.show(motion)));
             Ok((shown, dropped))

@@ -13,8 +13,8 @@ use lattice_api::{
     wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
 };
 use lattice_protocol::{
-    Change, Committee, Digest, Motion, Petition, Proposal, Rules, Secret, Signed, StakeChange,
-    Succession, ValidatorId,
+    Approval, Change, Committee, Digest, Motion, Petition, Proposal, Release, Rules, Secret,
+    Signed, StakeChange, Succession, ValidatorId,
 };
 use lattice_testnet::{scenario::parse_period, tell};
 use std::{
@@ -174,18 +174,39 @@ impl Network {
         repeat(ClientError::is_transient, send).await
     }
 
-    /// The outcomes are in the same order.
-    pub async fn send_all(&self, petitions: &[Petition]) -> Vec<Result<Outcome, ClientError>> {
-        stream::iter(petitions).map(|it| self.send(it)).buffered(SENT_AT_ONCE).collect().await
+    /// Gives each one's failure, and reads the motions again. A refusal is no failure if the motion
+    /// has ended, since its fate then tells.
+    pub async fn approve_all(
+        &mut self,
+        approvals: &[Signed<Approval>],
+    ) -> anyhow::Result<Vec<Option<ClientError>>> {
+        let petitions = Vec::from_iter(approvals.iter().copied().map(Petition::Approval));
+        let sent = stream::iter(&petitions).map(|it| self.send(it)).buffered(SENT_AT_ONCE);
+        let mut failures: Vec<_> = sent.map(Result::err).collect().await;
+        let confirmed = petitions.into_iter().zip(&failures).filter(|(_, it)| it.is_none());
+        self.refresh_after(&Vec::from_iter(confirmed.map(|(petition, _)| petition))).await?;
+        if failures.iter().flatten().any(|it| !it.is_node_failure()) {
+            self.catch_up().await?;
+        }
+        for (failure, approval) in failures.iter_mut().zip(approvals) {
+            failure.take_if(|it| {
+                !it.is_node_failure() && self.motion(&approval.message.motion).is_err()
+            });
+        }
+        Ok(failures)
     }
 
-    /// The one that a motion with these changes would drop. A roster's has a place of its own.
+    /// The one that a motion with these changes would drop. A roster's has a place of its own, and is
+    /// not the operator's to withdraw: its node would only make it again.
     pub fn open_motion_of(
         &self,
         validator: ValidatorId,
         changes: &[Change],
     ) -> Option<&MotionEntry> {
-        let is_in_the_way = |it: &Motion| changes.is_empty() || it.expiry().is_none();
+        let is_in_the_way = |it: &Motion| {
+            it.expiry().is_none()
+                || (changes.is_empty() && Release::named_by(&it.changes).is_some())
+        };
         let mut own = self.pending.motions.iter().filter(|entry| entry.is_open_by(validator));
         own.find(|entry| is_in_the_way(&entry.motion))
     }
@@ -420,8 +441,7 @@ mod tests {
 
     /// `propose --withdraw` says that it is too late only if it finds no motion to drop.
     #[test]
-    #[should_panic(expected = "the withdrawal takes the roster's motion")]
-    fn known_issue_a_withdrawal_that_comes_too_late_leaves_the_rosters_motion() {
+    fn a_withdrawal_that_comes_too_late_leaves_the_rosters_motion() {
         let cut = StakeChange { validator: 1, revision: 0, amount: -5 };
         let mut network = Network::with_passed(|_| vec![vec![cut.into()]]);
         assert!(network.open_motion_of(0, &[]).is_none());

@@ -4,9 +4,9 @@ use super::{
     network::{Network, subjects_of},
     shown::{Fate, Shown},
 };
-use crate::exit::Declined;
+use crate::{exit::Declined, remote::persist};
 use anyhow::ensure;
-use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, Motion};
+use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, Motion, StakeChange};
 
 /// Some seconds of hashing.
 const MOST_GUESSES: usize = 5_000_000;
@@ -36,9 +36,17 @@ impl Network {
     async fn enacted(&self, id: &Digest) -> anyhow::Result<Option<Shown>> {
         let (handovers, mut authorships) = (self.succession.handovers(), Vec::new());
         let seats = if handovers.is_empty() { 0 } else { self.committee().seats().id_space() };
+        let mut authors = Vec::new();
         for validator in (0..).take(seats) {
-            authorships.extend((0..self.next_serial(validator).await?).map(|it| (validator, it)));
+            let author = persist(async || self.client.validator(validator).await).await?;
+            authorships.extend((0..author.next_serial).map(|serial| (validator, serial)));
+            authors.push(author);
         }
+        let may_have_made_it = |motion: &Motion, height| {
+            let (author, serial) = (&authors[usize::from(motion.validator)], motion.serial);
+            author.enacted_from.is_none_or(|from| serial < from)
+                || author.enacted.get(&serial) == Some(&height)
+        };
         let mut guesses = 0;
         for (era, handover) in handovers.iter().enumerate().rev() {
             for run in (1..=MAX_MOTION_CHANGES).flat_map(|length| handover.changes.windows(length))
@@ -51,7 +59,10 @@ impl Network {
                 let mut motion = Motion { validator: 0, serial: 0, changes: run.to_vec() };
                 for &authorship in &authorships {
                     (motion.validator, motion.serial) = authorship;
-                    if motion.id() == *id {
+                    // Another's motion with the same changes serves as well, for as long as they stand.
+                    if motion.id() == *id
+                        && (may_have_made_it(&motion, handover.header.height) || self.has_made(run))
+                    {
                         let earlier = handovers[..era].iter().flat_map(|it| &it.changes);
                         let rules = self.succession.first().rules().after(earlier);
                         let fate = Fate::InForce { height: handover.header.height };
@@ -68,7 +79,14 @@ impl Network {
         let made = self.succession.handovers().iter().flat_map(|it| &it.changes);
         let passed = Vec::from_iter(made.chain(self.coming_changes()));
         let subjects = Vec::from_iter(changes.iter().flat_map(subjects_of));
-        let is_same = |run: &[&Change]| run.iter().copied().eq(changes);
+        // A command does not say which revision of a stake it means.
+        let as_stated = |change: &Change| {
+            change
+                .stake()
+                .map_or_else(|| change.clone(), |it| StakeChange { revision: 0, ..it }.into())
+        };
+        let is_same =
+            |run: &[&Change]| run.iter().copied().map(as_stated).eq(changes.iter().map(as_stated));
         passed.windows(changes.len().max(1)).rposition(is_same).is_some_and(|at| {
             let mut later = passed[at + changes.len()..].iter().copied().flat_map(subjects_of);
             !later.any(|subject| subjects.contains(&subject))

@@ -46,6 +46,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     keys.secrets()?;
     let shown = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
+        if !args.replace
+            && let Some(shown) = args.earlier_success(network)
+        {
+            public_file::renew(&keys, &operator, network, &[]);
+            return Ok(shown);
+        }
         let motion = match args.log(network, &operator).await {
             Ok(motion) => motion,
             Err(failure) => return args.earlier_success(network).ok_or(failure),
@@ -80,7 +86,7 @@ async fn earlier_withdrawal(network: &Network, by: &Operator) -> anyhow::Result<
 }
 
 impl Args {
-    /// A command may be refused because it has succeeded before. Gives that motion, while it is listed.
+    /// A command may have succeeded before, or while it ran. Gives that motion, while it is listed.
     fn earlier_success(&self, network: &Network) -> Option<Vec<Shown>> {
         let stated = self.wishes.stated(&network.pending.coming_rules).ok();
         // Changes of stake alone are never refused for that, and may well be meant a second time.
@@ -158,10 +164,8 @@ mod tests {
     use clap::{Args as _, FromArgMatches};
     use lattice_protocol::{Rules, StakeChange};
 
-    /// The command's change of stake has revision 0, and is compared whole.
     #[test]
-    #[should_panic(expected = "the repeated command fails")]
-    fn known_issue_a_repeated_command_finds_its_motion_though_that_stake_changed_before() {
+    fn a_repeated_command_finds_its_motion_though_that_stake_changed_before() {
         let line = "propose --key v.key --stake 1=+7 --rule checkers=2".split(' ');
         let matches = Args::augment_args(clap::Command::new("propose")).try_get_matches_from(line);
         let args = Args::from_arg_matches(&matches.unwrap()).unwrap();

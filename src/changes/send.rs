@@ -1,7 +1,7 @@
 use super::{network::Access, past, shown::Shown};
 use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
-use lattice_protocol::{Approval, Petition, Signed};
+use lattice_protocol::{Approval, Signed};
 use lattice_testnet::tell;
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode};
 
@@ -26,25 +26,20 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let read = |path: &PathBuf| files::read_json::<Signed<Approval>>(path, "an approval");
     let approvals = args.approvals.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
-    let (outcomes, gone, (shown, dropped)) = args.access.run(async |network| {
+    let (failures, (shown, dropped)) = args.access.run(async |network| {
         let ids: BTreeSet<_> = approvals.iter().map(|signed| signed.message.motion).collect();
         let pending = ids.iter().flat_map(|id| network.motion(id));
         let motions: Vec<_> = pending.map(|entry| entry.motion.clone()).collect();
         let gone = Vec::from_iter(ids.iter().copied().filter(|id| network.motion(id).is_err()));
-        let petitions = Vec::from_iter(approvals.iter().copied().map(Petition::Approval));
-        let outcomes = network.send_all(&petitions).await;
-        let confirmed = petitions.into_iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
-        network.refresh_after(&Vec::from_iter(confirmed.map(|(petition, _)| petition))).await?;
-        let (mut shown, dropped) = network.sort_out(gone.clone()).await?;
+        let failures = network.approve_all(&approvals).await?;
+        let (mut shown, dropped) = network.sort_out(gone).await?;
         shown.extend(motions.iter().map(|motion| network.show(motion)));
-        Ok((outcomes, gone, (shown, dropped)))
+        Ok((failures, (shown, dropped)))
     })?;
     shown.iter().try_for_each(|motion| args.output.print(motion))?;
     let (mut refused, mut has_node_failed) = (0, false);
-    for ((path, approval), outcome) in args.approvals.iter().zip(&approvals).zip(outcomes) {
-        if let Err(cause) = outcome
-            && (cause.is_node_failure() || !gone.contains(&approval.message.motion))
-        {
+    for (path, failure) in args.approvals.iter().zip(failures) {
+        if let Some(cause) = failure {
             tell!("{}: {cause}", files::name(path));
             refused += 1;
             has_node_failed |= cause.is_node_failure();

@@ -71,6 +71,13 @@ impl Network {
         id
     }
 
+    fn enact(&self, changes: &str) -> String {
+        let id = self.nearly_pass(changes);
+        self.run(&format!("approve {id} --key v2.key"), 0);
+        self.run("pending --wait", 0);
+        id
+    }
+
     /// Runs `rival` while one of the command's requests is under way.
     fn race_at(&self, held: Request, command: &str, code: i32, rival: impl FnOnce()) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -188,4 +195,44 @@ async fn a_wait_for_a_motion_that_is_dropped_is_no_success() {
     let withdraw = || _ = network.run("propose --key v0.key --withdraw", 0);
     let printed = network.race_at(("GET /v1/motions", 1), "pending --wait", 1, withdraw);
     assert!(printed.contains("DROPPED") && printed.contains(&id), "{printed}");
+}
+
+#[tokio::test]
+async fn an_approval_whose_motion_ends_while_it_is_under_way_exits_by_that_end() {
+    let network = Network::start().await;
+    for (stake, is_offline) in [(1, false), (2, true)] {
+        for code in [0, 1] {
+            let id = network.nearly_pass(&format!("--stake {code}=+{stake}"));
+            let mut command = format!("approve {id} --key v3.key");
+            if is_offline {
+                network.run(&format!("{command} --out {id}"), 0);
+                command = format!("send {id}");
+            }
+            network.race_at(PETITION, &command, code, || {
+                let pass = format!("approve {id} --key v2.key");
+                network.run(if code == 0 { &pass } else { "propose --key v0.key --withdraw" }, 0);
+                network.run("pending --wait", 0);
+            });
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_change_that_was_made_and_undone_does_not_put_a_withdrawn_motion_in_force() {
+    let network = Network::start().await;
+    network.folder.run("keygen new", 0);
+    let [made, _] = ["--retire-shard 0", "--add-shard 0=new.pub"].map(|it| network.enact(it));
+    let withdrawn = network.nearly_pass("--retire-shard 0");
+    network.run("propose --key v0.key --withdraw", 0);
+    network.run(&format!("pending {withdrawn} --wait"), 1);
+    network.run(&format!("pending {made} --wait"), 0);
+}
+
+#[tokio::test]
+async fn a_change_that_is_in_force_is_not_proposed_again() {
+    let network = Network::start().await;
+    network.folder.run("keygen new", 0);
+    network.enact("--producer 0=new.pub");
+    let printed = network.run("propose --key v0.key --producer 0=new.pub", 0);
+    assert!(printed.contains("passed already"), "{printed}");
 }

@@ -203,6 +203,15 @@ impl Ledger {
         self.governance.next_serial(validator)
     }
 
+    /// The serials of the seat's latest motions that have come into force, each with its handover's
+    /// height, and the serial from which none is left out.
+    pub fn enactments(&self, validator: ValidatorId) -> (&[(u32, u64)], u32) {
+        self.governance
+            .enactments
+            .get(&validator)
+            .map_or((&[], 0), |it| (&it.latest, it.known_from))
+    }
+
     /// As they will be once all that has passed is in force.
     pub fn coming_rules(&self) -> Rules {
         self.governance.coming_rules(&self.rules)

@@ -1,5 +1,9 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
+mod enactments;
+
+pub(crate) use enactments::Enactments;
+
 use crate::{
     SECOND_US,
     payments::Payments,
@@ -175,6 +179,7 @@ pub(crate) struct Authorship {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Governance {
     pub authors: BTreeMap<ValidatorId, Authorship>,
+    pub enactments: BTreeMap<ValidatorId, Enactments>,
     pub open: BTreeMap<Place, OpenMotion>,
     /// By height, and then in the order in which they passed.
     pub scheduled: Vec<Scheduled>,
@@ -638,7 +643,11 @@ impl Governance {
             open.approvals =
                 open.approvals.iter().filter(|&seat| !silenced.contains(seat)).collect();
         }
-        due.iter().for_each(|passed| self.payments.enact(passed));
+        for passed in &due {
+            self.payments.enact(passed);
+            let Motion { validator, serial, .. } = *passed.motion;
+            self.enactments.entry(validator).or_default().note(serial, height);
+        }
         for validator in due.iter().flat_map(|passed| seats_given(&passed.motion)) {
             self.authors.entry(validator).or_default().rested_us = 0;
             revise(&mut self.stake_revisions, validator);

@@ -56,6 +56,7 @@ pub async fn get_validator(
     let slashes = api.disputes(&history, query).map(|found| found.disputes).unwrap_or_default();
     let penalties = slashes.iter().map(|verdict| PenaltyEntry::new(verdict, validator)).collect();
     let succession = history.succession();
+    let (enacted, enacted_from) = history.ledger().enactments(validator);
     Ok(Json(ValidatorDetail {
         entry,
         offences: offences.collect(),
@@ -67,6 +68,8 @@ pub async fn get_validator(
             .unwrap_or_default(),
         holders: history.holders(validator)?,
         next_serial: history.ledger().next_serial(validator),
+        enacted: enacted.iter().copied().collect(),
+        enacted_from: Some(enacted_from),
         stake_revision: history.ledger().stake_revision(validator),
         stake_changes: history.ledger().stake_changes(validator),
         height: Some(history.header().height),

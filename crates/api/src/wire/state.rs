@@ -4,6 +4,7 @@ use super::Holder;
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US, Vote};
 use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict, Work};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -56,6 +57,11 @@ pub struct ValidatorDetail {
     /// What the seat's next motion must have.
     #[serde(default)]
     pub next_serial: u32,
+    /// The seat's latest motions that have come into force: by serial, the last height before that.
+    #[serde(default)]
+    pub enacted: BTreeMap<u32, u64>,
+    /// `enacted` lacks none with this serial or a later one. Nodes before 0.6.0 leave it out.
+    pub enacted_from: Option<u32>,
     /// What the next change of its stake must have.
     #[serde(default)]
     pub stake_revision: u32,

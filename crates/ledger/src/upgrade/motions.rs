@@ -3,7 +3,7 @@
 use super::recode;
 use crate::{
     OpenMotion,
-    governance::{Governance, OPEN_FOR_US},
+    governance::{Enactments, Governance, OPEN_FOR_US},
     lapsing::Lapsing,
     payments::Payments,
     premises::Altered,
@@ -24,6 +24,7 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
     let unmarked = old.scheduled.iter().map(|passed| passed.id).chain(payrolls).collect();
     let mut governance = Governance {
         authors: recode(&old.authors),
+        enactments: <_>::default(),
         open: <_>::default(),
         scheduled: recode(&old.scheduled),
         enacted: old.enacted.clone(),
@@ -37,6 +38,10 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
         are_leavers_due: false,
         vacating: old.vacating.iter().map(motion).collect(),
     };
+    for &seat in old.authors.keys() {
+        let known_from = governance.next_serial(seat);
+        governance.enactments.insert(seat, Enactments { known_from, latest: Vec::new() });
+    }
     for open in old.open.values() {
         if !may_be_outdated(ledger, open) && governance.seat_in_doubt(&open.motion).is_none() {
             let open = motion(open);
