@@ -25,6 +25,8 @@ struct Account {
     in_doubt: BTreeSet<usize>,
     /// Those of `in_doubt` whose records lack votes, and were not only moved.
     lacking: BTreeSet<usize>,
+    /// Those of `lacking` whose records are old ones.
+    gone_back: BTreeSet<usize>,
     /// Those that were rolled back unawares. They stay among the faulty.
     forgetful: BTreeSet<usize>,
 }
@@ -35,6 +37,8 @@ impl Account {
         self.in_doubt.extend(aftermath.loses_record().then_some(machine));
         let lacks = aftermath.loses_record() && aftermath != Aftermath::MovedMachine;
         self.lacking.extend(lacks.then_some(machine));
+        let is_old = matches!(aftermath, Aftermath::RestoredMachine | Aftermath::CopiedMachine);
+        self.gone_back.extend(is_old.then_some(machine));
         self.forgetful.extend((aftermath == Aftermath::RestoredMachine).then_some(machine));
     }
 
@@ -42,13 +46,16 @@ impl Account {
         self.behind.remove(&machine);
         self.in_doubt.remove(&machine);
         self.lacking.remove(&machine);
+        self.gone_back.remove(&machine);
     }
 
     /// Whether the machines with their own records are no quorum, and those that have `joined` and
     /// kept running leave one among the rest. Nothing tells that from a rollback whose witnesses are gone.
     fn needs_trust(&self, Seated { set, .. }: &Seated, running: &[usize], joined: usize) -> bool {
         let intact = running.iter().filter(|machine| !self.in_doubt.contains(machine));
-        intact.count() < quorum_in(set) && joined <= spare_in(set)
+        // Beside a third that has gone back, laggards look like more of the same (rule H8).
+        let may_be_more = self.gone_back.len() > fault_budget(set.len() as u16);
+        (intact.count() < quorum_in(set) || may_be_more) && joined <= spare_in(set)
     }
 
     /// A node that has lost its data counts as up once it has caught up, or while such nodes and

@@ -118,6 +118,7 @@ impl Liar {
                 certificates: Vec::new(),
                 credence: Credence::Sure,
                 mark: None,
+                voted: None,
             },
             5 => return fetch(Item::Batches { newest: digest, above: view }),
             6 => return fetch(Item::Verdicts { from: view, to: u64::MAX, size: other }),

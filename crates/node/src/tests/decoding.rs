@@ -111,6 +111,7 @@ pub fn one_of_each_message() -> Vec<Message> {
             certificates: vec![certified],
             credence: ordering::Credence::Sure,
             mark: None,
+            voted: Some(0),
         },
         ordering::Message::Ticket(ticket),
     ];

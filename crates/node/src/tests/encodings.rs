@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (5, "7c42bab6c667305f06e132e0f9a9bf16fe353525b6cea0bc5b9743931f1d1666"),
+        (5, "fed8b63cbd487ef0e9582ed63b30059fdc596012a78659656d4553b6523743f5"),
         "once a version is released, another digest needs another version"
     );
 }

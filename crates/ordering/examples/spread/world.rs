@@ -76,8 +76,14 @@ impl Node {
             let peers = (0..committee.rules().validators).filter(|&peer| peer != me);
             for peer in peers.take(committee.rules().quorum()) {
                 let (certificates, credence) = (Vec::new(), Credence::Sure);
-                let answer =
-                    Message::Answer { nonce, progress, certificates, credence, mark: None };
+                let answer = Message::Answer {
+                    nonce,
+                    progress,
+                    certificates,
+                    credence,
+                    mark: None,
+                    voted: Some(0),
+                };
                 replica.receive(peer, answer, now);
             }
         }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 /// What a node knows of its signing record from its own disk. It is saved with the record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
-    /// It is missing, or a copy.
+    /// It is missing, or a copy, or may be as old as those of peers that have gone back.
     #[default]
     Lost,
     /// It is in the file that this node wrote, though an old disk that comes back looks the same.

@@ -47,6 +47,7 @@ fn a_forgery_is_blamed_on_its_sender_and_goes_no_further() {
             certificates: vec![too_few; 1000],
             credence: Credence::Sure,
             mark: None,
+            voted: Some(0),
         },
     ] {
         assert!(is_only_blame(&network.receive(liar, message.clone()), liar), "{message:?}");
@@ -161,6 +162,7 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
                     certificates: certificates.clone(),
                     credence: Credence::Sure,
                     mark: None,
+                    voted: Some(0),
                 },
             );
         }
@@ -198,6 +200,7 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
                 certificates: Vec::new(),
                 credence: Credence::Sure,
                 mark: None,
+                voted: Some(0),
             },
             _ => {
                 Message::Vote(Vote { ballot: Ballot { kind, ..Ballot::nullify(view) }, signature })

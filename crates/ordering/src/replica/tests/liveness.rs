@@ -49,6 +49,7 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
                         certificates,
                         credence: Credence::Sure,
                         mark: None,
+                        voted: Some(0),
                     },
                 );
             }
@@ -139,6 +140,7 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
                         certificates: Vec::new(),
                         credence: Credence::Sure,
                         mark: None,
+                        voted: Some(0),
                     },
                 );
             }

@@ -106,6 +106,9 @@ impl Stage {
             let lock = lock.cloned().unwrap_or_else(|| certified(base));
             let mut record =
                 SigningRecord { voted: lock.ballot.view + 1, lock: Some(lock), ..<_>::default() };
+            if knows_batch && !kind.is_binding() {
+                record.drafts.note_vote(&newest.ballot, None);
+            }
             record.drafts.note_stall(draft);
             let shown = if kept == Some(Evidence::Finalization) { lost } else { base };
             let mark = |peer| (peer, Mark::new(committee.id(), &secret(peer), story.lost_view));
