@@ -94,7 +94,7 @@ pub fn run<E: Executor>(
     };
     let is_upgrading = Upgrade::is_due(&config, &committee);
     if let Some(process) = process.as_mut().filter(|_| is_upgrading) {
-        source.make_way();
+        config.previous.iter().for_each(|_| source.make_way());
         let (record, _, listen) = prepare(false)?;
         let upgrade = Upgrade::new(&config, &committee, listen);
         let Some(shown) = process.unless_stopped(upgrade.await_switch(&record))? else {

@@ -13,7 +13,7 @@ use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use course::{Course, Listened, Standing};
 use lattice_api::{client::Client, hear_followers};
-use lattice_node::{Node, Stance};
+use lattice_node::{Node, Outdated, Stance};
 use lattice_protocol::{Committee, Handover, Release, Secret, ValidatorId};
 use lattice_store::{FolderView, Journaled, KeptHandovers, Known, NO_SEAT};
 use readiness::names_this_release;
@@ -60,6 +60,13 @@ struct Glance {
     era: u64,
     height: u64,
     mismatch: Option<String>,
+    outdated: Option<Outdated>,
+    node: Links,
+}
+
+#[derive(Deserialize)]
+struct Links {
+    peers_detoured: usize,
 }
 
 /// A handover that names this release.
@@ -94,6 +101,8 @@ enum Occasion {
     Start,
     Switch,
     Standstill,
+    /// Its child has seen a quorum sign under this release, and has fallen silent for good.
+    Outdated,
 }
 
 pub struct Upgrade<'a> {
@@ -156,8 +165,11 @@ impl<'a> Upgrade<'a> {
     /// Whether an earlier release has run on these files, or may be about to, and this one has not.
     pub fn is_due(config: &Config, genesis: &Committee) -> bool {
         let has_journal = |folder| matches!(Journaled::read(&folder, genesis.id()), Ok(Some(_)));
-        !ratchet::has_advanced(&config.data)
-            && (config.previous.is_some() || FolderView::open(&config.data).is_ok_and(has_journal))
+        // As `init` leaves it. An empty folder may be a wiped node's or a newcomer's, in an old network.
+        let is_a_founder_s = config.data.join("lock").exists()
+            && ratchet::latest_in(&config.data).is_none()
+            && !FolderView::open(&config.data).is_ok_and(has_journal);
+        !ratchet::has_advanced(&config.data) && (config.previous.is_some() || !is_a_founder_s)
     }
 
     /// Returns once this release may take the files, which is for good. Gives the last height that
@@ -213,7 +225,8 @@ impl<'a> Upgrade<'a> {
             let is_child_deaf = occasion == Occasion::Start && !self.is_previous_prepared;
             (era > call.own_era && is_unknown) || (is_child_deaf && call.tally().upgraded > 0)
         });
-        let (has_seat, has_previous) = (me != NO_SEAT, self.config.previous.is_some());
+        let has_seat = me != NO_SEAT;
+        let has_previous = self.config.previous.is_some() && occasion != Occasion::Outdated;
         (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
     }
 
@@ -252,7 +265,7 @@ impl<'a> Upgrade<'a> {
             Occasion::Start if standing.stance() == Stance::Waiting => ANSWERED_WITHIN,
             Occasion::Start if !self.is_previous_prepared => WITNESSES_AWAITED_FOR,
             Occasion::Start if !standing.is_called => Duration::ZERO,
-            Occasion::Start => ANSWERED_WITHIN,
+            Occasion::Start | Occasion::Outdated => ANSWERED_WITHIN,
             Occasion::Switch | Occasion::Standstill => MUSTER_LASTS,
         }
     }

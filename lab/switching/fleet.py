@@ -12,6 +12,7 @@ from lab.switching.network import Network, good_block
 CHOICE_LASTS_S = 30
 """A node's files show its choice this long after the answers that it went by, at most."""
 ADVICE = ("install th", "must be upgraded")
+FALLEN_SILENT = "takes no part until it is upgraded"
 
 
 @dataclass(frozen=True)
@@ -77,7 +78,10 @@ class Fleet(Network):
                 since = time.monotonic() - CHOICE_LASTS_S
                 lately = [it for it, at in list(self.last_seen.items()) if at > since]
                 is_excused = any(it.excuse_taking_files(seat in self.plain) for it in lately)
-                demand(is_excused or seat in self.newcomers, f"{seat} took its files: {lately}")
+                follows = (
+                    self.era and len(self.taken) > 1 and any(it.old < it.quorum for it in lately)
+                )
+                demand(is_excused or follows, f"{seat} took its files: {lately}")
 
     def decide_in_time(self, number: int) -> None:
         block = good_block(number)
@@ -98,7 +102,11 @@ class Fleet(Network):
 
     def all_give_advice(self) -> bool:
         statuses = (self.ask(seat, "/v1/status") or {"warnings": []} for seat in self.up())
-        return all(any(words in str(it["warnings"]) for words in ADVICE) for it in statuses)
+        texts = [" ".join(it["warnings"]) for it in statuses]
+        # The others can then say only that too few are up.
+        if any(FALLEN_SILENT in text for text in texts):
+            return all(texts)
+        return all(any(words in text for words in ADVICE) for text in texts)
 
     def check_verdicts(self) -> None:
         served = sorted(self.served, key=lambda it: it["sequence"])

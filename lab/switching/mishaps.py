@@ -2,6 +2,7 @@
 
 import argparse
 import itertools
+import shutil
 import subprocess
 import sys
 import time
@@ -15,7 +16,6 @@ from lab.switching.network import Network
 from lab.switching.relapse import restore, take_snapshot
 
 SEATS = range(4)
-MANY = 22
 AT_ONCE = 6
 LEAVES_ITS_FILES = "leaves its files as they are"
 WATCHED_HEIGHTS = 100
@@ -154,6 +154,32 @@ def many_start_together_without_the_flag(scene: Scene) -> None:
     demand(not any(map(scene.has_taken_files, early)), "some can no longer go back")
 
 
+def a_wiped_node_starts_without_the_flag(scene: Scene) -> None:
+    scene.kill(3)
+    shutil.rmtree(scene.folder / "data3")
+    scene.restart_without_flag(3)
+    scene.await_line(3, LEAVES_ITS_FILES)
+    scene.get(3, "/v1/status")
+    demand(not scene.ask(3, "/v1/status?current=true"), "it calls its bare status current")
+    scene.reinstall(3)
+    scene.get(3, "/health")
+
+
+def two_with_the_flag_return_to_a_stalled_upgrade(scene: Scene) -> None:
+    """Their children are shown a certificate of the new release, and fall silent."""
+    for validator in (4, 5):
+        scene.kill(validator)
+    for validator in range(4):
+        scene.restart_without_flag(validator)
+    scene.decide_in_time()
+    for validator in (2, 3):
+        scene.kill(validator)
+    time.sleep(15)
+    for validator in (4, 5):
+        scene.reinstall(validator)
+    scene.decide_in_time()
+
+
 def _switch_past_snapshots(scene: Scene, restored: range) -> None:
     for validator in restored:
         scene.kill(validator)
@@ -204,8 +230,14 @@ STORIES = [
     all_lose_power_while_half_have_the_flag,
     a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved,
     all_go_back_to_snapshots_beside_a_follower,
+    a_wiped_node_starts_without_the_flag,
+    two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
+LARGER: dict[Callable[[Scene], None], int] = {
+    two_with_the_flag_return_to_a_stalled_upgrade: 6,
+    many_start_together_without_the_flag: 22,
+}
 
 
 def main() -> int:
@@ -218,7 +250,7 @@ def main() -> int:
     old, new = str(arguments.old.resolve()), str(arguments.new.resolve())
 
     def ends_well(story: Callable[[Scene], None]) -> bool:
-        count = MANY if story is many_start_together_without_the_flag else len(SEATS)
+        count = LARGER.get(story, len(SEATS))
         scene = Scene(old, new, arguments.folder / story.__name__, count)
         try:
             for validator in range(count):

@@ -87,7 +87,9 @@ impl Standing {
         let is_known =
             listened >= Listened::ToAll || others.waiting + others.upgraded > seats.faulty();
         let is_due = self.is_called || (!can_previous_go_on && is_known);
-        if (is_due && is_quorum(others.for_this())) || others.upgraded > seats.faulty() {
+        // That peer may have heard nodes to which this one has no direct link.
+        let follows = self.is_called && others.upgraded > 0 && !can_previous_go_on && is_known;
+        if (is_due && is_quorum(others.for_this())) || follows || others.upgraded > seats.faulty() {
             return Course::TakeFiles;
         }
         if listened < Listened::ToTheEnd {
@@ -98,7 +100,7 @@ impl Standing {
         match may_run_previous {
             true if is_split && self.has_seat => Course::Wait,
             true => Course::RunPrevious,
-            false if is_early && self.has_seat => Course::Wait,
+            false if is_early => Course::Wait,
             false => Course::TakeFiles,
         }
     }

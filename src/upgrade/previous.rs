@@ -92,7 +92,8 @@ pub fn check(program: &Path, config: &Config) -> anyhow::Result<()> {
     // This release in the previous one's place would take the files over for good, long before the switch.
     let version_of = |program: &Path| output_of(program, &["--version"]);
     anyhow::ensure!(
-        version_of(program)? != version_of(THIS_PROGRAM.as_ref())?,
+        version_of(program).context("if the network has switched, leave --previous out")?
+            != version_of(THIS_PROGRAM.as_ref())?,
         "{} is of this release, and --previous needs the program that the network runs now",
         program.display()
     );

@@ -18,7 +18,7 @@ fn marked_by(name: &str) -> Option<Release> {
 }
 
 /// Whoever opens the folder reports why it cannot be read.
-fn latest_in(folder: &Path) -> Option<Release> {
+pub fn latest_in(folder: &Path) -> Option<Release> {
     let files = folder.read_dir().into_iter().flatten().flatten();
     files.filter_map(|file| marked_by(file.file_name().to_str()?)).max()
 }

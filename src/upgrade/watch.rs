@@ -2,14 +2,14 @@
 
 use super::{
     Glance, Occasion, Upgrade,
-    course::{Course, Listened},
+    course::{Course, Listened, Tally},
     previous::Previous,
     ratchet,
     roll_call::{ANSWERED_WITHIN, Asking, RollCall},
     signal,
 };
 use lattice_api::wire::HandoverPage;
-use lattice_protocol::Committee;
+use lattice_protocol::{Committee, era_of};
 use lattice_store::{FolderView, Known};
 use std::{
     cell::{Cell, RefCell},
@@ -53,6 +53,8 @@ struct Shown {
     is_ready: bool,
     /// `None` without a status, as from a newcomer's child.
     hears_strangers: Option<bool>,
+    /// The peers that it reaches only through others, and a roll call not at all.
+    detoured: usize,
 }
 
 impl Upgrade<'_> {
@@ -66,8 +68,12 @@ impl Upgrade<'_> {
         let folder = Arc::new(FolderView::open(&self.config.data)?);
         let committee = RefCell::new(Known::read(self.genesis.clone(), folder).committee);
         let mut previous = Previous::start(program, self.config)?;
-        let shown =
-            Cell::new(Shown { moved_at: Instant::now(), is_ready: false, hears_strangers: None });
+        let shown = Cell::new(Shown {
+            moved_at: Instant::now(),
+            is_ready: false,
+            hears_strangers: None,
+            detoured: 0,
+        });
         let signal = async {
             sleep(rest).await;
             signal::keep_up(&self.node, &self.keys(), &committee).await
@@ -111,8 +117,14 @@ impl Upgrade<'_> {
                 moved_at,
                 is_ready,
                 hears_strangers: Some(glance.mismatch.is_some()),
+                detoured: glance.node.peers_detoured,
             });
             self.reached.set(height.max(self.reached.get()));
+            // Only a certificate names a later protocol in a view that no handover has passed.
+            let own = ratchet::latest_in(&self.config.data).map_or(0, |it| it.protocol);
+            if glance.outdated.is_some_and(|it| it.protocol > own && era_of(it.view) >= era) {
+                return Ok(Ending { occasion: Occasion::Outdated, ready_at: None });
+            }
             let mut known = committee.borrow().clone();
             let path = format!("/v1/handovers?from={}", known.era());
             if is_ready
@@ -146,7 +158,7 @@ impl Upgrade<'_> {
 
     async fn watch_peers(&self, shown: &Cell<Shown>) -> Occasion {
         loop {
-            let Shown { moved_at: since, is_ready, hears_strangers } = shown.get();
+            let Shown { moved_at: since, is_ready, hears_strangers, .. } = shown.get();
             // A cold start's hold may follow, and both must fit a minute.
             let starts_among_strangers = !is_ready && hears_strangers == Some(true);
             let found = match starts_among_strangers || since.elapsed() > STRANDED_AFTER {
@@ -180,7 +192,7 @@ impl Upgrade<'_> {
     ) -> anyhow::Result<Option<Occasion>> {
         let (mut call, mut has_found_stranger) = (self.roll_call_beside_child()?, false);
         while shown.get().moved_at == since {
-            let Shown { is_ready, hears_strangers, .. } = shown.get();
+            let Shown { is_ready, hears_strangers, detoured, .. } = shown.get();
             let ((me, standing), tally) =
                 (self.standing(&mut call, Occasion::Standstill), call.tally());
             if self.standing_switch() > self.mustered.get() {
@@ -189,7 +201,8 @@ impl Upgrade<'_> {
             has_found_stranger |= tally.for_this() > 0;
             if call.lasted >= ANSWERED_WITHIN {
                 let seats = call.committee().seats();
-                if standing.course(tally, seats, Listened::ToTheEnd) != Course::RunPrevious {
+                let whole = Tally { previous: tally.previous + detoured, ..tally };
+                if standing.course(whole, seats, Listened::ToTheEnd) != Course::RunPrevious {
                     return Ok(Some(Occasion::Standstill));
                 }
                 // Only the child's port passes some firewalls, is called by a witness that has moved,

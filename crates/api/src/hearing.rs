@@ -2,7 +2,7 @@
 //! a follower to show it how far the log had come (`docs/recovery.md`, rule T6).
 
 use crate::{
-    Submission,
+    CurrentQuery, Query, Submission,
     following::{Testimony, TestimonyReceipt},
     wire::{ErrorBody, ErrorCode, HealthReport, Status},
 };
@@ -71,7 +71,7 @@ impl Hearing {
     async fn serve(self, listener: TcpListener) -> Infallible {
         let routes = Router::new()
             .route("/v1/proofs", post(take_proof))
-            .route("/v1/status", get(async |it| Json(status(it).await)))
+            .route("/v1/status", get(status_unless_current))
             .route("/health", get(async |it| HealthReport::from(status(it).await)))
             .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
             .fallback(async move || ErrorCode::CatchingUp.because(self.why))
@@ -87,6 +87,16 @@ async fn status(State(hearing): State<Arc<Hearing>>) -> Status {
     Status {
         warnings: vec![hearing.why.into()],
         ..Status::bare(hearing.me, &committee, &committee)
+    }
+}
+
+async fn status_unless_current(
+    hearing: State<Arc<Hearing>>,
+    Query(CurrentQuery { current }): Query<CurrentQuery>,
+) -> Result<Json<Status>, ErrorBody> {
+    match current {
+        true => Err(ErrorCode::CatchingUp.because(hearing.why)),
+        false => Ok(Json(status(hearing).await)),
     }
 }
 

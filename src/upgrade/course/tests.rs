@@ -175,6 +175,32 @@ fn restored_nodes_that_have_heard_a_witness_complete_no_quorum_of_the_previous_r
     }
 }
 
+/// What becomes of nodes 1 and 2 of four, which hear all but each other.
+fn across_a_cut_link(mut network: [Node; 4]) -> [Node; 2] {
+    for seat in (0..4).cycle().take(16) {
+        let heard = (0..4).filter(|&peer| peer != seat && peer * seat != 2);
+        let others = heard.filter_map(|peer| network[peer].stance()).collect();
+        network[seat] = network[seat].after(others, &Seats::full(4), Listened::ToTheEnd);
+    }
+    [network[1], network[2]]
+}
+
+#[test]
+fn a_switch_passes_a_cut_link() {
+    let ready = WithoutChild(Knows::Switch);
+    for fourth in [Down, Old, Plain, ready] {
+        assert_eq!(across_a_cut_link([ready, ready, ready, fourth]), [Upgraded; 2], "{fourth:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "each counts too few")]
+fn known_issue_a_mixed_upgrade_passes_a_cut_link() {
+    let flagged = WithChild(Knows::Nothing);
+    let outcome = across_a_cut_link([Plain, flagged, flagged, Down]);
+    assert_eq!(outcome, [Upgraded; 2], "each counts too few");
+}
+
 /// Whether the three honest nodes of four go on, beside one that answers as a `pose` and never votes.
 fn go_on_beside_a_liar(honest: [Node; 3], pose: Node) -> bool {
     let mut network = [&honest[..], &[pose]].concat();

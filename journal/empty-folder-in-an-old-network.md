@@ -1,0 +1,13 @@
+# A wiped node or a newcomer took the new release at once
+
+**Found by** a tester (a model that wrote none of the code), on real processes.
+
+**How it showed.** Beside a quorum on 0.5.0, a node with an empty folder ran the new program for 6 s without `--previous`. After that it could take part neither with the flag nor with the old program.
+
+**Cause.** Only a folder with a journal was taken for an upgrade.
+
+**Fix.** Every start without this release's mark counts its peers first, except on a folder that `init` has just made.
+
+**Test.** `a_wiped_node_starts_without_the_flag`, in `lab/switching/mishaps.py`. The tester's case passes, for a newcomer too.
+
+**Cost.** A first start on an empty folder takes a third of a second more, or 3 s if no more than a third answers.
