@@ -3,7 +3,6 @@
 import codecs
 import io
 import json
-import re
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -67,9 +66,7 @@ def _read_setup(genesis_file: Path, urls: Path, traffic: Traffic) -> Setup:
     if len(apis) != count + traffic.added_seats:
         added = f", with {traffic.added_seats} to be added" if traffic.added_seats else ""
         raise BadInput(f"{urls} has {len(apis)} URLs, and the genesis {count} validators{added}")
-    for api in apis:
-        if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
-            raise BadInput(f"{api} in {urls} is not of the form http://HOST:PORT")
+    session.check_addresses(apis, str(urls))
     for liar in traffic.liars:
         if liar not in range(count):
             raise BadInput(f"there is no validator {liar} to lie")

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import signal
 import sys
 import time
@@ -29,7 +30,17 @@ LONGEST_ENDING_S = 300.0
 MOST_TASKS = 128
 
 
+def check_addresses(apis: list[str], source: str) -> None:
+    """They go into the record, which is made to be shown to others."""
+    for api in apis:
+        if "@" in api:
+            raise BadInput(f"an address in {source} has a login, which the checker cannot use")
+        if not re.fullmatch(r"http://[^/]+:\d{1,5}/?", api):
+            raise BadInput(f"{api} in {source} is not of the form http://HOST:PORT")
+
+
 def record(folder: Path, target: Path, wait_s: float, followers: list[str]) -> None:
+    check_addresses(followers, "--followers")
     setup, start = _find_run(folder, wait_s)
     if followers:
         setup = replace(setup, apis=followers, are_followers=True)

@@ -70,6 +70,20 @@ class Command(unittest.TestCase):
         self.assertEqual(result.returncode, 2)
         self.assertIn("no test network is running", result.stderr)
 
+    def test_an_address_with_a_login_is_refused_and_not_repeated(self) -> None:
+        genesis, urls = self.folder / "genesis.json", self.folder / "urls"
+        genesis.write_text('{"validators": [0]}')
+        for url in ("http://me:secret@127.0.0.1:1", "me:secret@127.0.0.1"):
+            urls.write_text(url)
+            for arguments in (
+                ["record", self.folder, self.file, "--wait", 0, "--followers", url],
+                ["load", genesis, self.folder, urls, self.file],
+            ):
+                result = python("-m", "checker", *arguments)
+                self.assertEqual(result.returncode, 2)
+                self.assertIn("has a login", result.stderr)
+                self.assertNotIn("secret", result.stderr)
+
     def test_recording_loads_no_bls_library(self) -> None:
         modules = python("-c", "import sys, checker.__main__; print(*sys.modules)").stdout
         self.assertIn("checker.recording.session", modules)
