@@ -21,6 +21,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{
     cell::LazyCell,
     collections::BTreeMap,
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -87,11 +88,11 @@ impl Source {
         for (needed, handovers) in lines {
             let lacking = succession.handovers().len()..needed as usize;
             if !lacking.is_empty() {
-                let fetched = self.remote.ask(async |client| {
-                    let earlier = client.handovers_of(lacking).await?;
-                    Ok(succession.extend(&earlier).map_err(ClientError::Handover)?)
-                });
-                fetched.context("a proof lacks handovers, so it takes a --node that has them")?;
+                let found =
+                    self.remote.ask(async |client| learn(client, succession, lacking).await);
+                if !found.context("a proof lacks handovers, so it takes a --node that has them")? {
+                    break;
+                }
             }
             // A wrong one fails again with its own proof.
             if succession.extend(handovers).is_err() {
@@ -122,6 +123,27 @@ impl Source {
             Ok(vec![proved])
         })
     }
+}
+
+/// Adds the handovers that end these eras. False if a node that is up to date says that they have
+/// not all ended, so that a proof which needs them is forged.
+async fn learn(
+    client: &Client,
+    succession: &mut Succession,
+    eras: Range<usize>,
+) -> anyhow::Result<bool> {
+    match client.handovers_of(eras.clone()).await {
+        Ok(handovers) => succession.extend(&handovers).map_err(ClientError::Handover)?,
+        Err(lack) if lack.code() == Some(ErrorCode::CatchingUp) => {
+            let is_denied = once_sure(|| client.current_status()).await.is_ok_and(|status| {
+                status.history.unwrap_or(status.network) == *succession.first().history()
+                    && status.era < eras.end as u64
+            });
+            return if is_denied { Ok(false) } else { Err(lack.into()) };
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(true)
 }
 
 /// Only a node that is up to date can say that there is none.

@@ -53,11 +53,15 @@ fn of_pages(text: &str) -> anyhow::Result<Vec<ProvedVerdict>> {
         let is_whole = sequences.eq(next.saturating_sub(verdicts.len() as u64)..*next);
         ensure!(is_whole, "the page before verdict {next} leaves a verdict out, or repeats one");
     }
-    if pages.iter().any(|page| page.shard.is_none()) {
+    // An empty page too shows where its reader stood. A shard's page claims nothing about the rest.
+    let whole = || pages.iter().filter(|page| page.shard.is_none());
+    let start = whole().map(|page| page.next - page.verdicts.len() as u64).min();
+    if let Some((mut due, end)) = start.zip(whole().map(|page| page.next).max()) {
         let all = pages.iter().flat_map(|page| &page.verdicts);
         let given = BTreeSet::from_iter(all.map(|proved| proved.verdict.sequence));
-        for (before, after) in given.iter().zip(given.iter().skip(1)) {
-            ensure!(after - before == 1, "they leave out verdicts {} to {}", before + 1, after - 1);
+        for &found in given.range(due..end).chain([&end]) {
+            ensure!(found == due, "they leave out verdicts {due} to {}", found - 1);
+            due = found.saturating_add(1);
         }
     }
     Ok(pages.into_iter().flat_map(|page| page.verdicts).collect())

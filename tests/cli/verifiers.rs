@@ -177,3 +177,24 @@ fn a_file_may_lack_no_page_between_two_others() {
     folder.write("pages", format!("{third}{first}{second}{first}"));
     folder.run("verify pages", 0);
 }
+
+#[test]
+fn gaps_lie_between_whole_pages_even_empty_ones_and_not_beside_a_shard_s() {
+    let (folder, [first, _, third]) = (folder(), three_verdicts());
+    let whole = json!({"verdicts": [first], "next": 5, "total": 7});
+    let of_shard = json!({"verdicts": [first], "next": 5, "total": 7, "shard": first["shard"]});
+    let empty = |next| json!({"verdicts": [], "next": next, "total": next});
+    for (one, other, gap) in [
+        (&whole, empty(7), Some("5 to 6")),
+        (&whole, empty(2), Some("2 to 3")),
+        (&whole, empty(4), None),
+        (&whole, empty(5), None),
+        (&of_shard, page(&[&third]), None),
+    ] {
+        folder.write("pages", format!("{one}{other}"));
+        match gap {
+            Some(gap) => folder.says("verify pages", 2, &format!("leave out verdicts {gap}")),
+            None => folder.says("verify pages", 0, "(final: "),
+        }
+    }
+}

@@ -138,9 +138,23 @@ fn handovers_that_were_too_many_for_a_saved_proof_are_fetched() {
     (verdict["proof"]["handovers"], stakes["handovers"]) = (json!([]), json!([]));
     folder.write("verdict", verdict.to_string());
     folder.write("stakes", stakes.to_string());
-    let (current, lagging) = (node(|path, _| old_state(path)), node(|_, _| None));
+    let (current, lagging) = (node(|path, _| old_state(path)), node(cut_off));
     for command in ["verify verdict", "verify --stakes stakes", "explain 0 verdict"] {
         folder.run(&format!("{command} {current}"), 0);
         folder.says(&format!("{command} {lagging}"), 3, "only 0 of 2 handovers");
     }
+}
+
+#[test]
+fn a_proof_of_an_era_that_never_was_is_refused_on_the_word_of_a_current_node() {
+    let (folder, genuine) = (folder(), vectors()["verdict_of_era_2"].take());
+    let mut forged = genuine.clone();
+    forged["proof"]["handovers"] = json!([]);
+    forged["proof"]["finality"]["header"]["view"] = json!(9 * ERA_VIEWS + 1);
+    folder.write("file", format!("{genuine}{forged}"));
+    let said = folder.run(&format!("verify file {}", node(|_, _| None)), 1);
+    assert!(said.contains("(final: ") && said.contains("NOT PROVED"), "{said}");
+    folder.run(&format!("verify file {}", node(cut_off)), 3);
+    let foreign = node(|path, _| (path == CURRENT).then(|| (200, json!(Status::default()))));
+    folder.run(&format!("verify file {foreign}"), 3);
 }
