@@ -319,7 +319,7 @@ impl Handle {
         self.is_deferring.receiver_count() > 0
     }
 
-    /// Resolves when a client waits in [`Self::attend`].
+    /// Resolves when a client waits in [`Self::attend`] or [`Self::horizon`].
     pub(crate) async fn awaited(&self) {
         self.awaited.notified().await;
     }
@@ -329,6 +329,7 @@ impl Handle {
     pub async fn horizon(&self) -> u64 {
         let (called, mut found) = (Instant::now(), self.horizon.subscribe());
         loop {
+            self.awaited.notify_one();
             found.changed().await.expect("the handle keeps the channel open");
             if let Some(horizon) = found.borrow().filter(|horizon| horizon.at >= called) {
                 return horizon.view;
