@@ -183,7 +183,7 @@ class Eras:
     def _do_added_seats_judge(self, verdict: Json) -> bool:
         """They do from protocol 6 on, and a dispute must say so."""
         if verdict.get("disputed"):
-            return bool(verdict.get("extension") == GROWN)
+            return str(verdict.get("extension", "")).startswith(GROWN)
         last = self.handovers[: self._era_at(verdict["closed_us"])][-1:]
         return any(formats.header_version(handover["header"]) >= 6 for handover in last)
 

@@ -129,7 +129,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
 
 fn newest_in(folder: &Arc<FolderView>, data: &Path, genesis: &Committee) -> anyhow::Result<Anchor> {
     let name = data.display();
-    let anchor = anchor_in(genesis, folder.clone(), rand::random());
+    let anchor = anchor_in(genesis, folder.clone(), Anchor::salt_from(rand::random()));
     anchor.with_context(|| format!("cannot go on from {name}"))?.with_context(|| {
         format!(
             "{name} holds no final height. If no folder does, there is nothing to continue: make a \

@@ -2,7 +2,7 @@
 
 use crate::{
     limits::HEAD_BYTES,
-    position::HISTORY_HEADER,
+    position::{HISTORY_HEADER, UNNAMED},
     wire::{
         AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
         PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, ShardDetail, ShardList,
@@ -21,6 +21,7 @@ use lattice_protocol::{
 use reqwest::{RequestBuilder, Response, StatusCode, header::HeaderValue};
 use serde::de::DeserializeOwned;
 use std::{
+    collections::HashMap,
     fmt::Display,
     ops::Range,
     sync::{
@@ -132,13 +133,17 @@ impl Floor {
 }
 
 /// Clones share one pool of connections.
+///
+/// A `from` is a bare number, so a client cannot tell its readers apart. It refuses with
+/// `other-history` every position up to the furthest that it has given out in a history which was
+/// then given up. Read again with a new client.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
     url_with_login: String,
     url: String,
-    /// That of the last page of verdicts.
-    history: Arc<Mutex<Option<HeaderValue>>>,
+    /// The furthest `next` of each history's pages.
+    furthest: Arc<Mutex<HashMap<HeaderValue, u64>>>,
     height: Floor,
     era: Floor,
 }
@@ -163,13 +168,20 @@ impl Client {
     }
 
     fn with(http: reqwest::Client, url: &str) -> Self {
-        let (url, (height, era, history)) = (url.trim_end_matches('/'), <_>::default());
-        Self { http, url_with_login: url.to_owned(), url: without_login(url), height, era, history }
+        let (url, (height, era, furthest)) = (url.trim_end_matches('/'), <_>::default());
+        Self {
+            http,
+            url_with_login: url.to_owned(),
+            url: without_login(url),
+            height,
+            era,
+            furthest,
+        }
     }
 
-    /// A client of another node that shares this one's pool.
+    /// A client of another node that shares this one's pool, and can go on from its pages.
     pub fn at(&self, url: &str) -> Self {
-        Self::with(self.http.clone(), url)
+        Self { furthest: self.furthest.clone(), ..Self::with(self.http.clone(), url) }
     }
 
     /// Without any login.
@@ -466,19 +478,24 @@ impl Client {
         Ok(all)
     }
 
-    /// It fails with `other-history` if verdicts before `from` were given up since the last page.
-    async fn read_page<T: DeserializeOwned>(
+    /// It names every history in which `from` can have been given out.
+    async fn read_page<V: DeserializeOwned>(
         &self,
         from: u64,
         mut request: RequestBuilder,
-    ) -> Result<T, ClientError> {
-        let history = || self.history.lock().expect("no holder panics");
-        if let Some(last) = history().clone().filter(|_| from > 0) {
-            request = request.header(HISTORY_HEADER, last);
+    ) -> Result<VerdictPage<V>, ClientError> {
+        let furthest = || self.furthest.lock().expect("no holder panics");
+        for (history, _) in furthest().iter().filter(|&(_, &next)| (1..=next).contains(&from)) {
+            request = request.header(HISTORY_HEADER, history);
         }
         let response = send(request).await?;
-        *history() = response.headers().get(HISTORY_HEADER).cloned();
-        decode(response).await
+        let history = response.headers().get(HISTORY_HEADER).cloned();
+        let page: VerdictPage<V> = decode(response).await?;
+        let mut furthest = furthest();
+        let next =
+            furthest.entry(history.unwrap_or(HeaderValue::from_static(UNNAMED))).or_default();
+        *next = page.next.min(page.total).max(*next);
+        Ok(page)
     }
 
     fn page(&self, from: u64, limit: usize) -> RequestBuilder {

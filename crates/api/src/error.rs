@@ -12,7 +12,7 @@ use std::fmt::Display;
 
 impl ErrorCode {
     pub fn because(self, cause: impl Display) -> ErrorBody {
-        ErrorBody { code: self, error: cause.to_string() }
+        ErrorBody { code: self, error: cause.to_string(), resume: None }
     }
 
     pub fn status(self) -> StatusCode {
@@ -29,6 +29,7 @@ impl ErrorCode {
             Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Self::ValidatorsOnly => StatusCode::NOT_IMPLEMENTED,
+            Self::DeadEnd => StatusCode::LOOP_DETECTED,
             Self::CatchingUp | Self::Busy | Self::Damaged | Self::Forked => {
                 StatusCode::SERVICE_UNAVAILABLE
             }

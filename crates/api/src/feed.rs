@@ -102,6 +102,12 @@ impl Cursor {
         }
     }
 
+    /// Just before this verdict, with every notice still to come.
+    pub fn before(sequence: u64, genesis: &Committee) -> Self {
+        let history = Some(HistoryTag::of(genesis.history()));
+        Self { place: sequence * PLACES, mark: (0, 0), history }
+    }
+
     /// The same place in the history that `genesis` is of, if that has all verdicts before it.
     pub fn carried_into(self, genesis: &Committee) -> Result<Self, ErrorBody> {
         let history = self.history.unwrap_or_else(|| HistoryTag::unnamed(genesis));

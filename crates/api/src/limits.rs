@@ -49,8 +49,8 @@ pub const STRETCH_WAIT: Duration = Duration::from_secs(1);
 /// A follower that is further behind makes bulk reads.
 pub const STRETCH_LOOKUP_VERDICTS: u64 = 256;
 
-/// Something that all clients draw on. The first half goes to whoever asks; the second only to
-/// addresses that stay within `reserved_share`.
+/// Something that all clients draw on. An address that has over `reserved_share` must leave as much
+/// free as it has, and a quarter at least. So one alone gets half, and a second still a quarter.
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
     pub capacity: usize,
@@ -60,7 +60,8 @@ pub struct Allowance {
 impl Allowance {
     /// How much may be in use in all, for an address to get as much as `held`.
     pub(crate) fn ceiling(self, held: usize) -> usize {
-        if held <= self.reserved_share { self.capacity } else { self.capacity / 2 }
+        let left = if held <= self.reserved_share { 0 } else { held.max(self.capacity / 4) };
+        self.capacity.saturating_sub(left)
     }
 }
 
@@ -80,6 +81,13 @@ pub struct Capacity {
     pub connections: Allowance,
     pub event_streams: Allowance,
     pub unsent_bytes: Allowance,
+}
+
+impl Capacity {
+    /// Reads that have found nothing, and wait to hear that the node is current.
+    pub(crate) fn waiting_reads(self) -> Allowance {
+        Allowance { capacity: self.connections.capacity * 2 / 3, ..self.connections }
+    }
 }
 
 pub const VALIDATOR: Capacity = Capacity {

@@ -6,8 +6,8 @@ use crate::{
     limits::{Capacity, MEASURE_TIMEOUT},
     server::{Admission, BulkReader, Leases, Peer, Weight},
     shards::Shards,
-    ticker::Ticker,
-    wire::{ErrorBody, ShardEntry},
+    ticker::{Ticker, ensure_moving},
+    wire::{ErrorBody, ErrorCode, ShardEntry},
 };
 use futures::{future::BoxFuture, stream::BoxStream};
 use lattice_protocol::{StakeProof, WorkProof};
@@ -53,6 +53,7 @@ pub struct Desk {
 pub struct Shares {
     pub admission: Arc<Admission>,
     pub event_streams: Leases,
+    waiting_reads: Leases,
     pub ticker: Ticker,
     pub shards: Shards,
     /// Reads the disk for scrapes, where a hang holds up nothing else.
@@ -64,6 +65,7 @@ impl Shares {
         Arc::new(Self {
             admission: Arc::new(Admission::new(capacity)),
             event_streams: Leases::new(capacity.event_streams),
+            waiting_reads: Leases::new(capacity.waiting_reads()),
             ticker: Ticker::default(),
             shards: Shards::default(),
             measurer: BulkReader::default(),
@@ -72,6 +74,17 @@ impl Shares {
 }
 
 impl Desk {
+    /// [`Source::confirmation`] for a read. In a halt every poller would wait in vain, on a
+    /// connection that others need for what is final.
+    pub(crate) async fn confirmation(&self, peer: Peer) -> Result<(), ErrorBody> {
+        self.source.latest().ensure_growing()?;
+        ensure_moving(&*self.source)?;
+        let _place = self.shares.waiting_reads.lease(peer, 1).ok_or_else(|| {
+            ErrorCode::Busy.because("too many reads are waiting to hear how far the log is")
+        })?;
+        self.source.clone().confirmation().await
+    }
+
     /// For a request that first waits for a height, and only then knows how much it has to read.
     pub(crate) async fn read<T: Send + 'static>(
         &self,

@@ -4,7 +4,7 @@ use crate::{
     feed::{Archive, Tip},
     history::Proved,
     source::Source,
-    wire::{ErrorBody, STALLED_MS, VerdictSummary},
+    wire::{ErrorBody, ErrorCode, STALLED_MS, VerdictSummary},
 };
 use futures::StreamExt;
 use std::{
@@ -101,7 +101,12 @@ impl Ticker {
 
 /// How long the source may yet go without a height. It cannot tell a halt from being cut off.
 /// The time since its loop last turned does not count, so that `/health` names that cause.
-pub fn time_to_stall(source: &dyn Source) -> Option<Duration> {
+fn time_to_stall(source: &dyn Source) -> Option<Duration> {
     let age = source.final_age().saturating_sub(source.since_last_turn());
     Duration::from_millis(STALLED_MS).checked_sub(age)
+}
+
+pub fn ensure_moving(source: &dyn Source) -> Result<(), ErrorBody> {
+    let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
+    time_to_stall(source).map(drop).ok_or_else(stalled)
 }

@@ -6,8 +6,11 @@ mod network;
 
 use futures::future::join_all;
 use lattice_api::wire::{Outcome, alarm_cause};
+use lattice_execution::Output;
 use lattice_ledger::{AlarmKind, OWN_PLACES};
-use lattice_protocol::{Approval, BlockRef, Change, Finding, Motion, Petition, Secret, Succession};
+use lattice_protocol::{
+    Approval, BlockRef, Change, Finding, Motion, PassCause, Petition, Secret, Succession,
+};
 use network::{Network, SEED, eventually, reading};
 use std::time::Duration;
 
@@ -46,15 +49,7 @@ impl Network {
     /// Three find it far too long to vouch for.
     async fn refuse(&self, slot: u32) -> BlockRef {
         let block = self.open(slot).await;
-        // Leaders hear its backers first (W8), which outlasts a request. Two clients in turn leave no
-        // moment without one, in which the block could end and so make the next late.
-        let count = async |id| {
-            let after = async |seconds| {
-                tokio::time::sleep(Duration::from_secs(seconds)).await;
-                self.settle(id, block, reading(Finding::Valid, 1450)).await
-            };
-            assert_ne!(join_all([0, 1].map(after)).await, [Outcome::Late; 2]);
-        };
+        let count = |id| self.count(id, block, reading(Finding::Valid, 1450));
         join_all((0..3).map(count)).await;
         let reason = self.verdict(0, block).await.verdict.reason;
         assert_eq!(reason, Some(lattice_protocol::Reason::Refused));
@@ -351,4 +346,43 @@ async fn a_seat_comes_and_goes_and_a_dispute_is_shown_by_the_set_that_judged_it(
     );
     let leaver = network.client(0).validator(6).await.unwrap();
     assert!(leaver.entry.vacant && leaver.holders[0].last_height.is_some(), "{leaver:?}");
+}
+
+#[tokio::test]
+async fn a_block_that_waits_for_its_data_is_not_shown_as_a_bad_one() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    let lack = async |id: u16| {
+        eventually(async || network.client(id).progress(0, 1).await.ok()).await;
+        let lane = &network.members[usize::from(id)].lane;
+        lane.send(Output::Pass(block, PassCause::Unavailable)).await.unwrap();
+    };
+    assert_says(&network.page("/blocks/0/1").await, &["It waits for backers"], &["rejected"]);
+    lack(0).await;
+    let ledger = || network.members[0].handle.settled().ledger.clone();
+    eventually(async || ledger().open_block(0, 1)?.vote(0).is_cast().then_some(())).await;
+    let said = ["and 0 would not accept it", "1 could not run it"];
+    assert_says(&network.page("/blocks/0/1").await, &said, &["rejected"]);
+    lack(1).await;
+    network.verdict(0, block).await;
+    assert_says(&network.page("/blocks/0/1").await, &["could not run it"], &["would not vouch"]);
+    assert_says(&network.page("/shards/0").await, &["could not run"], &[]);
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_node_that_is_alone_among_900_says_so_and_calls_nothing_missing() {
+    let sink = std::net::UdpSocket::bind("0.0.0.0:0").unwrap();
+    let network = Network::one_of_900(&sink).await;
+    let page = eventually(async || {
+        Some(network.page("/validators").await).filter(|page| page.contains("1 of 900 up"))
+    });
+    assert_says(&page.await, &["600 needed", "no current state"], &["good standing"]);
+    let paths =
+        "/ /validators/899 /shards /shards/39 /blocks /blocks/39/1 /history /disputes /changes";
+    for path in paths.split(' ') {
+        let (status, html) = network.ask("GET", path, "").await;
+        assert!([200, 503].contains(&status), "{path}: {status}");
+        assert_says(&html.to_lowercase(), &["catching up"], &["status good"]);
+    }
 }

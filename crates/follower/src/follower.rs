@@ -1,7 +1,7 @@
 //! What a follower's tasks and routes share, and when it may answer.
 
 use crate::{
-    forwarding::Among,
+    forwarding::{Among, out_of_reach},
     horizon::{self, Rounds},
     places::Places,
     polling,
@@ -168,7 +168,10 @@ impl Follower {
                 "the follower is fetching the history"
             }
             _ if self.is_stalled() => "no upstream of this follower has shown a new height lately",
-            _ => "the follower has yet to make sure that it has the newest height",
+            _ => match out_of_reach(self) {
+                Some(cause) => return Some(cause),
+                None => "the follower has yet to make sure that it has the newest height",
+            },
         };
         Some(ErrorCode::CatchingUp.because(cause))
     }

@@ -28,7 +28,8 @@ use tokio::time::{Instant, timeout};
 
 /// Lists the ids of the followers that a request has passed.
 const VIA: &str = "lattice-via";
-const MOST_HOPS: usize = 8;
+/// Each can add [`crate::timers::ROUNDS_APART`] to a question, which must be answered within 5 s.
+const MOST_HOPS: usize = 16;
 /// Marks the id of a follower that has asked two upstreams.
 const BRANCHED: &str = "+";
 /// After this many, a second upstream is asked only if it is a validator. So at most 16 copies arrive.
@@ -65,6 +66,19 @@ impl<S: Sync> FromRequestParts<S> for Via {
 pub struct Route<'a> {
     upstreams: Vec<&'a Upstream>,
     via: String,
+    /// The answer if none of them leads anywhere.
+    dead_end: ErrorCode,
+}
+
+fn no_way(code: ErrorCode) -> ErrorBody {
+    code.because(format!(
+        "no upstream of this follower leads to a validator within {MOST_HOPS} followers"
+    ))
+}
+
+/// Why the follower can pass nothing on, if that is so.
+pub fn out_of_reach(follower: &Follower) -> Option<ErrorBody> {
+    (usize::from(follower.hops()) > MOST_HOPS).then(|| no_way(ErrorCode::CatchingUp))
 }
 
 impl<'a> Route<'a> {
@@ -84,32 +98,34 @@ impl<'a> Route<'a> {
         current.sort_by_cached_key(|(_, upstream)| upstream.was_silent.load(Relaxed));
         let nearest = (0..current.len()).min_by_key(|&index| current[index].0);
         let nearest = nearest.filter(|_| !passed.iter().any(|it| it.starts_with(&id)));
-        let nearest = nearest.ok_or_else(|| {
-            ErrorCode::CatchingUp.because(format!(
-                "no upstream of this follower leads to a validator within {MOST_HOPS} followers"
-            ))
-        })?;
+        // Another follower must learn that this copy has reached no validator, and so has no say.
+        let dead_end = if passed.is_empty() { ErrorCode::CatchingUp } else { ErrorCode::DeadEnd };
+        let nearest = nearest.ok_or_else(|| no_way(dead_end))?;
         current[..=nearest].rotate_right(1);
         let may_branch =
             passed.iter().filter(|it| it.ends_with(BRANCHED)).count() < MOST_BRANCHINGS;
         let second = current.drain(1..).find(|(hops, _)| may_branch || *hops == 0);
         let id = id + second.map_or("", |_| BRANCHED);
         let upstreams = current.into_iter().chain(second).map(|(_, upstream)| upstream).collect();
-        Ok(Self { upstreams, via: [&passed[..], &[id]].concat().join(" ") })
+        Ok(Self { upstreams, via: [&passed[..], &[id]].concat().join(" "), dead_end })
     }
 
-    /// Each upstream's answer. Once one has spoken, another that has stopped is taken for silent.
+    /// Each upstream's answer, but for dead ends. Once one has spoken, another that has stopped is
+    /// taken for silent.
     pub async fn ask<T: DeserializeOwned + Send + 'static>(
         &self,
         place: Option<Place>,
         request: impl Fn(&Upstream) -> RequestBuilder,
-    ) -> Vec<Result<T, Failure>> {
+    ) -> Result<Vec<Result<T, Failure>>, ErrorBody> {
         let one_has_spoken = AtomicBool::new(false);
         let answers = Vec::from_iter(self.upstreams.iter().map(|upstream| {
             let request = request(upstream).header(VIA, &self.via);
             hear(upstream, request, place.clone(), &one_has_spoken)
         }));
-        join_all(answers).await
+        let mut answers = join_all(answers).await;
+        answers
+            .retain(|it| !matches!(it, Err(Failure::Refused(it)) if it.code == ErrorCode::DeadEnd));
+        if answers.is_empty() { Err(no_way(self.dead_end)) } else { Ok(answers) }
     }
 }
 

@@ -60,7 +60,7 @@ pub fn reach(follower: &Arc<Follower>, among: Among) -> Outcome {
 async fn ask(follower: &Follower, among: Among) -> Result<(), ErrorBody> {
     let route = Route::choose(follower, &Via::default(), among)?;
     let claims = route.ask::<Claim>(None, |upstream| upstream.get("/v1/status?current=true"));
-    let claims = Vec::from_iter(claims.await.into_iter().flatten().map(|claim| claim.height));
+    let claims = Vec::from_iter(claims.await?.into_iter().flatten().map(|claim| claim.height));
     _ = timeout(CLAIM_PATIENCE, follower.reach(claims.iter().copied().max().unwrap_or(0))).await;
     // A liar may name a height that no one has.
     let held = follower.held();

@@ -1,7 +1,7 @@
 //! Bounds the requests that are under way for clients, and so their rate.
 //!
-//! A validator gives one address 384 connections and 2,000 points a second. These take up to 288
-//! and 1,152, which leaves the rest for the follower's polls, proofs and questions.
+//! A validator gives one address 384 connections and 2,000 points a second. These take up to 336
+//! and 1,344, which leaves the rest for the follower's polls, proofs and questions.
 
 use crate::timers::LEAST_FORWARDING;
 use lattice_api::{
@@ -9,33 +9,81 @@ use lattice_api::{
     limits::Allowance,
     wire::{ErrorBody, ErrorCode},
 };
-use std::sync::Arc;
+use lattice_protocol::{Entry, ValidatorId};
+use parking_lot::Mutex;
+use std::{collections::HashMap, sync::Arc};
+
+/// A signer that has fewer under way may take a spare place. The one before may yet have to end.
+const MODEST: usize = 2;
 
 /// Each has places of its own, so that what anyone can send keeps out nothing that takes a key.
 #[derive(Clone, Copy)]
 pub enum Errand {
     /// A block or a report, signed by a key in force.
-    Entry,
+    Entry(Signer),
     /// Likewise. But open ones are public, and anyone can repeat them.
     Petition,
     /// A question, or something whose key is former, coming or false. Only a validator can tell which.
     Unsigned,
 }
 
-/// Held until the last upstream has answered.
-pub type Place = Arc<Lease>;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Signer {
+    Producer(u16),
+    Validator(ValidatorId),
+}
 
-pub struct Places([Leases; 3]);
+impl Errand {
+    /// For an entry that is rightly signed.
+    pub fn of(entry: &Entry) -> Self {
+        match entry {
+            Entry::Block(it) => Self::Entry(Signer::Producer(it.message.shard)),
+            Entry::Report(it) => Self::Entry(Signer::Validator(it.message.validator)),
+            _ => Self::Unsigned,
+        }
+    }
+}
+
+/// Each of a signer's requests holds a copy, and so does [`Places`].
+type Token = Arc<()>;
+
+/// Held until the last upstream has answered.
+pub type Place = Arc<(Lease, Option<Token>)>;
+
+pub struct Places {
+    entries: Leases,
+    /// Behind a proxy or another follower, a producer shares its address with others' backlogs.
+    spare: Leases,
+    petitions: Leases,
+    unsigned: Leases,
+    signers: Mutex<HashMap<Signer, Token>>,
+}
 
 impl Default for Places {
     fn default() -> Self {
-        Self([224, 32, 32].map(|capacity| Leases::new(Allowance { capacity, reserved_share: 4 })))
+        let [entries, spare, petitions, unsigned] = [224, 48, 32, 32]
+            .map(|capacity| Leases::new(Allowance { capacity, reserved_share: 4 }));
+        Self { entries, spare, petitions, unsigned, signers: Mutex::default() }
     }
 }
 
 impl Places {
+    fn lease(&self, client: Peer, errand: Errand) -> Option<(Lease, Option<Token>)> {
+        match errand {
+            Errand::Petition => Some((self.petitions.lease(client, 1)?, None)),
+            Errand::Unsigned => Some((self.unsigned.lease(client, 1)?, None)),
+            Errand::Entry(signer) => {
+                let mut signers = self.signers.lock();
+                let token = signers.entry(signer).or_default();
+                let under_way = Arc::strong_count(token) - 1;
+                let spare = || self.spare.lease(client, 1).filter(|_| under_way < MODEST);
+                Some((self.entries.lease(client, 1).or_else(spare)?, Some(token.clone())))
+            }
+        }
+    }
+
     pub fn take(&self, client: Peer, errand: Errand) -> Result<Place, ErrorBody> {
-        let place = self.0[errand as usize].lease(client, 1).map(Arc::new).ok_or_else(|| {
+        let place = self.lease(client, errand).map(Arc::new).ok_or_else(|| {
             ErrorCode::Busy.because("this follower is forwarding too many requests of this kind")
         })?;
         let kept = place.clone();

@@ -34,6 +34,9 @@ use std::sync::Arc;
 const MOST_CONNECTIONS: u64 = 16_384;
 /// For the data folder, and for requests to two upstreams for each that is forwarded.
 const OWN_DESCRIPTORS: u64 = 768;
+/// How the paths of a validator's pages begin.
+const LIVE_PAGES: [&str; 8] =
+    ["", "blocks", "changes", "disputes", "history", "search", "shards", "validators"];
 
 type Shared = State<Arc<Follower>>;
 type Sender = (Uri, Via, Extension<Peer>);
@@ -65,12 +68,16 @@ pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
         .route("/v1/validators/{validator}", get(unproved))
         .route("/v1/alarms", get(unproved))
         .route("/v1/proofs", post(take_proof))
-        .route("/", get(unproved))
         .route("/v1/status", get(get_status))
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
-        .fallback(async |uri: Uri| no_such_path(&uri));
+        .fallback(unknown);
     proved_router(follower.clone(), capacity, own.with_state(follower))
+}
+
+async fn unknown(uri: Uri) -> ErrorBody {
+    let folder = uri.path().split('/').nth(1).unwrap_or_default();
+    if LIVE_PAGES.contains(&folder) { unproved(uri).await } else { no_such_path(&uri) }
 }
 
 async fn unproved(uri: Uri) -> ErrorBody {
@@ -96,7 +103,7 @@ async fn submit(
 ) -> Result<Word, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
     let place = follower.places.take(client, errand)?;
-    agreed(&route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body)).await)
+    agreed(&route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body)).await?)
 }
 
 fn entry<T>(
@@ -118,7 +125,7 @@ where
                 return Ok(receipt);
             }
             let is_signed = proved.succession().current().verify_entry(&wrap(signed)).is_ok();
-            let errand = if is_signed { Errand::Entry } else { Errand::Unsigned };
+            let errand = if is_signed { Errand::of(&wrap(signed)) } else { Errand::Unsigned };
             let Word { status, conflicting } = submit(&follower, sender, errand, &signed).await?;
             Ok::<_, ErrorBody>(Receipt { status, block: block_of(&signed.message), conflicting })
         },
@@ -172,7 +179,7 @@ async fn get_progress(
     let path = format!("/v1/blocks/{shard}/{slot}?current=true");
     let route = Route::choose(&follower, &via, Among::Any)?;
     let place = follower.places.take(client, Errand::Unsigned)?;
-    let answers = route.ask::<Progress>(Some(place), |upstream| upstream.get(&path)).await;
+    let answers = route.ask::<Progress>(Some(place), |upstream| upstream.get(&path)).await?;
     let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(unanswered);
     // A verdict is on its way here, and is not served before it is checked.
     let account = answers.into_iter().flatten().next().filter(|it| it.step != Step::Final);

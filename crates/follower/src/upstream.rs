@@ -143,7 +143,7 @@ async fn body(request: RequestBuilder, patience: Duration) -> Result<Vec<u8>, Fa
         return Ok(body);
     }
     Err(match serde_json::from_slice(&body) {
-        Ok(ErrorBody { code, error }) => {
+        Ok(ErrorBody { code, error, .. }) => {
             Failure::Refused(code.because(format_args!("{error:.CAUSE_CHARS$}")))
         }
         Err(_) => Failure::Silent(format!("a proxy or another server says {}", response.status())),

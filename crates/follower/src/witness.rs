@@ -88,7 +88,9 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
             }
             has_failed = failure.is_some();
         }
-        sleep(REST_AFTER_FAILURE).await;
+        // At a steady pace, these requests and the polls would stay in step with a proxy that takes
+        // its nodes in turn, and every poll would get the one that lags.
+        sleep(REST_AFTER_FAILURE.mul_f64(rand::random_range(0.1..2.0))).await;
     }
 }
 

@@ -8,6 +8,9 @@ use crate::{Certificate, Digest, Finality, Handover, Header, HexBytes, era_of};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// How a salt begins since 0.6.0. A key of its own would make earlier verifiers refuse the file.
+const TAGGED: &[u8] = b"tagged";
+
 /// The last final height that a history keeps of the one before. No later certificate of that counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -50,6 +53,18 @@ impl Anchor {
         let (view, salt, (notarized, era_ends, forked)) =
             (header.view, HexBytes(salt), <_>::default());
         Self { header, view, parent_view, certificate, notarized, salt, era_ends, forked }
+    }
+
+    /// For a new anchor.
+    pub fn salt_from(mut random: [u8; 32]) -> [u8; 32] {
+        random[..TAGGED.len()].copy_from_slice(TAGGED);
+        random
+    }
+
+    /// Whether it was made by a release whose events name their history. Its header cannot show
+    /// that, since such a release may go on from an earlier one's backup.
+    pub fn is_tagged(&self) -> bool {
+        self.salt.0.starts_with(TAGGED)
     }
 
     /// The id of the history that goes on from here.

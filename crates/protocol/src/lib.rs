@@ -54,7 +54,9 @@ pub use rules::{BLOCK_LIFE_US, Factor, MAX_SHARDS, Rules, RulesError};
 pub use seats::{MAX_VALIDATORS, MIN_VALIDATORS, Seats};
 pub use stake::{INITIAL_STAKE, MAX_AMOUNT, Payroll, StakeChange};
 pub use succession::{ERA_VIEWS, Handover, Succession, Tenure, era_of};
-pub use verdict::{Alarm, Decision, Evidence, Extension, Penalty, Reason, Role, Side, Verdict};
+pub use verdict::{
+    Alarm, Decision, Evidence, Extension, Note, Penalty, Reason, Role, Side, Verdict,
+};
 pub use work::{Work, WorkError, WorkProof};
 
 /// A seat: a position in the genesis file's list of validators.

@@ -1,7 +1,8 @@
 //! A 404 says that the network has no such thing, which a node that lags or is cut off cannot know.
 
-use crate::{source::Desk, wire::ErrorBody};
+use crate::{server::Peer, source::Desk, wire::ErrorBody};
 use axum::{
+    Extension,
     body::Body,
     extract::{Request, State},
     http::StatusCode,
@@ -12,6 +13,7 @@ use axum::{
 /// Repeats a read that found nothing, once the node has all that was final anywhere when it came.
 pub async fn confirm(
     State(desk): State<Desk>,
+    Extension(peer): Extension<Peer>,
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorBody> {
@@ -21,6 +23,6 @@ pub async fn confirm(
     if response.status() != StatusCode::NOT_FOUND || !head.method.is_safe() || has_made_sure {
         return Ok(response);
     }
-    desk.source.confirmation().await?;
+    desk.confirmation(peer).await?;
     Ok(next.run(Request::from_parts(head, Body::empty())).await)
 }

@@ -6,7 +6,7 @@ use crate::{
     limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
     server::{Peer, Weight},
     source::{Desk, Source},
-    ticker::time_to_stall,
+    ticker::ensure_moving,
     wire::{ErrorBody, ErrorCode, Event, FROZEN_MS},
 };
 use axum::{
@@ -79,8 +79,7 @@ pub async fn stream_events(
     };
     if had_passed || events.is_empty() {
         proved.ensure_growing()?;
-        let stalled = || ErrorCode::CatchingUp.because("nothing has become final here lately");
-        time_to_stall(&*source).ok_or_else(stalled)?;
+        ensure_moving(&*source)?;
     }
     let events = async_stream::stream! {
         let _held = lease;

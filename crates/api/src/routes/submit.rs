@@ -63,7 +63,14 @@ pub async fn submit_report(
     _: Query<NoKeys>,
     Submission(signed): Submission<Signed<Report>>,
 ) -> Result<Receipt, ErrorBody> {
-    confirmed(&api, |deadline| take_report(&api, signed, deadline)).await
+    let receipt = confirmed(&api, |deadline| take_report(&api, signed, deadline)).await?;
+    if receipt.status != Outcome::Late {
+        return Ok(receipt);
+    }
+    // An undisputed block's verdict does not list its reports, so only the node's memory has them.
+    api.await_recorded(History::of(&api.node).header().height).await?;
+    let trace = api.recent().trace(receipt.block).filter(|it| it.has_counted(&signed.message));
+    Ok(trace.map_or(receipt, |_| Receipt { status: Outcome::Repeat, ..receipt }))
 }
 
 async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
@@ -120,7 +127,7 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
     receipt(report.block, admissibility)
 }
 
-/// The answer to a rightly signed entry whose slot has its verdict. That needs no ledger.
+/// The answer to a rightly signed entry whose slot has a verdict that settles it. That needs no ledger.
 pub fn closed_receipt(history: &Proved, entry: &Entry) -> Result<Option<Receipt>, ErrorBody> {
     let (block, report) = match entry {
         Entry::Block(signed) => (signed.message.reference(), None),
@@ -129,6 +136,7 @@ pub fn closed_receipt(history: &Proved, entry: &Entry) -> Result<Option<Receipt>
     };
     let verdict =
         history.find(block.shard, block.slot)?.filter(|_| authenticate(history, entry).is_ok());
+    let verdict = verdict.filter(|it| report.is_none() || it.disputed || it.block() != block);
     let admissibility = verdict.map(|verdict| match report {
         Some(report) => admissibility_in_closed_slot(Some(&verdict), report),
         None => standing_of_block(&verdict, block),

@@ -5,10 +5,11 @@ use crate::{
     feed::Archive,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
     position::{HISTORY_HEADER, HistoryTag},
+    server::Peer,
     source::Desk,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
 };
-use axum::{Json, extract::State, http::HeaderMap, response::IntoResponse};
+use axum::{Extension, Json, extract::State, http::HeaderMap, response::IntoResponse};
 use lattice_protocol::{Evidence, Proof, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -105,19 +106,17 @@ enum ListedVerdict {
 )]
 pub async fn list_verdicts(
     State(desk): State<Desk>,
+    Extension(peer): Extension<Peer>,
     Query(query): Query<PageQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ErrorBody> {
     let genesis = desk.source.latest().succession().first().clone();
     let is_past_the_end = || query.from > desk.source.latest().verdict_count();
-    if let Some(named) = headers.get(HISTORY_HEADER) {
-        let tag = named.to_str().ok().and_then(|it| it.parse().ok());
-        let tag =
-            tag.ok_or_else(|| ErrorCode::BadRequest.because("Lattice-History is not a page's"))?;
-        HistoryTag(tag).anchors_since(&genesis, query.from)?;
-    } else if genesis.history() != genesis.id() && is_past_the_end() {
+    let named = HistoryTag::all_in(&headers, &genesis)?;
+    named.iter().try_for_each(|tag| tag.anchors_since(&genesis, query.from).map(drop))?;
+    if named.is_empty() && genesis.history() != genesis.id() && is_past_the_end() {
         // It names no history, but cannot be from this one, unless the node lags.
-        desk.source.clone().confirmation().await?;
+        desk.confirmation(peer).await?;
         if is_past_the_end() {
             HistoryTag::of(genesis.id()).anchors_since(&genesis, query.from)?;
         }

@@ -87,6 +87,14 @@ mod tests {
     }
 
     #[test]
+    fn a_second_address_still_gets_a_quarter() {
+        let pool = Leases::new(Allowance { capacity: 224, reserved_share: 4 });
+        let grab = |address| std::iter::from_fn(|| pool.lease(peer(address), 1)).collect();
+        let leases: [Vec<_>; 3] = ["192.0.2.1", "192.0.2.2", "192.0.2.3"].map(grab);
+        assert_eq!(leases.each_ref().map(Vec::len), [112, 56, 4]);
+    }
+
+    #[test]
     fn one_host_is_one_peer_however_it_is_written() {
         assert_eq!(peer("2001:db8::1"), peer("2001:db8::ffff:2"));
         assert_ne!(peer("2001:db8::1"), peer("2001:db8:0:1::1"));

@@ -1,6 +1,5 @@
 //! The JSON that nodes and clients exchange.
 
-mod bench;
 mod causes;
 mod changes;
 mod event;
@@ -12,15 +11,15 @@ mod status;
 mod verdict;
 mod warnings;
 
-pub use bench::{BenchCause, bench_cause, benchings, opener};
 pub use causes::{alarm_cause, verdict_cause};
 pub use changes::{
     HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,
     rule_values,
 };
 pub use event::{AlarmRaised, DisputeOpened, Event};
+pub use lattice_ledger::{BenchCause, bench_cause, benchings, opener};
 pub use progress::{Class, Milestone, Moment, Progress, Step};
-pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt};
+pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt, Resume};
 pub use shards::{ShardDetail, ShardEntry, ShardList, ShardState};
 pub use state::{
     AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,

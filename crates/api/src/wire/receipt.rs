@@ -46,6 +46,7 @@ pub enum ErrorCode {
     Forked,
     ValidatorsOnly,
     OtherHistory,
+    DeadEnd,
 }
 
 impl ErrorCode {
@@ -69,4 +70,17 @@ pub struct ErrorBody {
     pub code: ErrorCode,
     /// The cause, for people.
     pub error: String,
+    /// Only with `other-history`, and only if the node knows the position's history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub resume: Option<Box<Resume>>,
+}
+
+/// Where to read again, after verdicts were given up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Resume {
+    /// For a page: the first verdict that may have been replaced.
+    pub from: u64,
+    /// For a stream: the id just before that verdict.
+    pub after: String,
 }

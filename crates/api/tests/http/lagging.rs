@@ -147,10 +147,10 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
     let network = Network::ready().await;
     let rotation = rotation_of_3(&network, 3);
     let (closed, open) = (network.open(1).await, network.open(5).await);
-    let [_, checker] = network.back(closed, 300).await;
-    network.count(checker, closed, reading(Finding::Valid, 300)).await;
+    // A report on the open block would put the rotation off.
+    network.count(3, closed, reading(Finding::Valid, 300)).await;
+    join_all((0..3).map(|id| network.settle(id, closed, reading(Finding::Valid, 300)))).await;
     network.verdict(0, closed).await;
-    network.count(3, open, reading(Finding::Valid, 300)).await;
     petition(&network, &rotation).await.unwrap();
     let first = replace_producer(&network).await;
     petition(&network, &motion(&network, 1, 1, new_producer(1)).1).await.unwrap();
@@ -174,15 +174,17 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
         let report = network.report(validator, block, reading(Finding::Valid, 300));
         last_word(async || Ok(network.client(0).submit_report(&report).await?.status)).await
     };
-    assert_eq!(report(3, open).await, Ok(Outcome::Repeat));
-    assert_eq!(report(3, closed).await, Ok(Outcome::Late));
+    assert_eq!(report(3, closed).await, Ok(Outcome::Repeat));
+    assert_eq!(network.settle(3, closed, reading(Finding::Valid, 301)).await, Outcome::Late);
+    assert_eq!(report(3, open).await, forbidden);
     let never_sent = network.block(0, 3, 1).message.reference();
     assert_eq!(report(2, never_sent).await, Err(Some(ErrorCode::UnknownBlock)));
     assert_eq!(report(3, never_sent).await, forbidden);
 }
 
 #[tokio::test]
-async fn an_objection_that_is_kept_for_the_backing_is_pending_after_its_key_has_been_replaced() {
+async fn an_objection_that_is_kept_for_the_backing_is_pending_while_it_puts_off_its_keys_rotation()
+{
     let network = Network::ready().await;
     // An unanswered objection soon opens a dispute, unless its author has opened another.
     let earlier = network.report(3, network.open(0).await, reading(Finding::Timeout, 12_000));
@@ -202,11 +204,10 @@ async fn an_objection_that_is_kept_for_the_backing_is_pending_after_its_key_has_
     }
     let rotation = rotation_of_3(&network, 3);
     petition(&network, &rotation).await.unwrap();
-    await_all_in_force(&network).await;
+    let stage = async || network.client(0).motions().await.unwrap().motions.remove(0).stage;
+    let planned = stage().await;
+    eventually(async || (stage().await != planned).then_some(())).await;
     assert_eq!(send(&objection).await, Ok(Outcome::Pending));
-    let other = network.report(3, block, reading(Finding::Invalid, 300));
-    let other = last_word(async || Ok(network.client(0).submit_report(&other).await?.status));
-    assert_eq!(other.await, Err(Some(ErrorCode::BadSignature)));
 }
 
 #[tokio::test]
@@ -457,4 +458,17 @@ async fn nor_does_one_that_lags_call_a_logged_block_unknown() {
         let answer = network.client(CUT_OFF).submit_report(&report).await;
         assert_ne!(answer.err().and_then(code), Some(ErrorCode::UnknownBlock));
     }
+}
+
+/// The quickest tenth is taken, so that a crowded machine cannot fail it.
+#[tokio::test]
+async fn one_denial_after_another_waits_for_no_tick() {
+    let (network, mut waits) = (Network::ready().await, Vec::new());
+    for slot in 0..100 {
+        let asked = tokio::time::Instant::now();
+        assert_eq!(eventually(async || network.client(0).verdict(0, slot).await.ok()).await, None);
+        waits.push(asked.elapsed());
+    }
+    waits.sort();
+    assert!(waits[10] < lattice_link::timers::TICK * 3 / 4, "{waits:?}");
 }

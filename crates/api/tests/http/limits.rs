@@ -1,6 +1,7 @@
 //! Slow and greedy clients, and what is left for the others.
 
 use crate::network::{Network, eventually};
+use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_api::{limits, wire::ErrorCode};
 use std::{net::SocketAddr, sync::atomic::Ordering};
 use tokio::{
@@ -171,4 +172,28 @@ async fn a_preflight_costs_points_as_any_request_does() {
     let preflight = "OPTIONS /v1/verdicts HTTP/1.1\r\naccess-control-request-method: GET\r\n\r\n";
     let answers = exchange(&network, GREEDY, &(preflight.repeat(500) + STATUS)).await;
     assert!(answers.starts_with("HTTP/1.1 204") && answers.contains("HTTP/1.1 429"));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn reads_that_wait_in_a_halt_leave_their_address_connections_for_others() {
+    let network = Network::ready().await;
+    network.cut_off(0, true);
+    let (mut held, mut answered) = (FuturesUnordered::new(), 0);
+    let all = limits::CONNECTIONS.capacity * 3 / 8;
+    for _ in 0..all {
+        let poll = "GET /v1/verdicts/0/1 HTTP/1.1\r\nconnection: close\r\n\r\n";
+        held.push(exchange(&network, GREEDY, poll));
+    }
+    while let Some(answer) = held.next().await {
+        assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+        answered += usize::from(!answer.contains("could not make sure"));
+    }
+    assert!(answered > 0, "all {all} were held");
+
+    let is_refused_at_once = async || {
+        let (_, answer) = network.ask("GET", "/v1/verdicts/0/1", "").await;
+        answer.contains("nothing has become final").then_some(())
+    };
+    eventually(is_refused_at_once).await;
 }

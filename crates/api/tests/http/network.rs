@@ -145,7 +145,7 @@ pub struct Member {
     pub address: SocketAddr,
     pub handle: Handle,
     pub disk: Arc<MemoryDisk>,
-    lane: mpsc::Sender<Output>,
+    pub lane: mpsc::Sender<Output>,
     is_cut: Arc<AtomicBool>,
     delay_ms: Arc<AtomicU64>,
     node: JoinHandle<lattice_node::NodeError>,
@@ -251,6 +251,21 @@ impl Network {
             members.push(Member::start(&committee, me).await);
         }
         Self { committee, members }
+    }
+
+    /// One node of the default network. What it sends to the others ends at `sink`.
+    #[allow(dead_code, reason = "only the tests of the pages use it")]
+    pub async fn one_of_900(sink: &std::net::UdpSocket) -> Self {
+        let (own, port) =
+            (std::net::UdpSocket::bind(ANY_PORT).unwrap(), sink.local_addr().unwrap().port());
+        let rules = Rules { validators: 900, ..Rules::default() };
+        let genesis = Genesis::for_test(SEED, rules, |seat| match seat.to_be_bytes() {
+            [0, 0] => own.local_addr().unwrap().to_string(),
+            [high, low] => format!("127.1.{high}.{low}:{port}"),
+        });
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        drop(own);
+        Self { members: vec![Member::start(&committee, 0).await], committee }
     }
 
     pub async fn ready() -> Self {

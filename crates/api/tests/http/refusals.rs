@@ -143,7 +143,7 @@ async fn a_damaged_verdict_is_unavailable_and_never_unknown() {
     member.handle.archive().flush().unwrap();
     member.disk.write_at(DataFile::Verdicts, 20, b"rot").unwrap();
     for request in ["GET /v1/verdicts/0/1", "GET /v1/verdicts", "GET /v1/events?after=0"] {
-        let (status, ErrorBody { code, error }) = refusal(&network, request, "").await;
+        let (status, ErrorBody { code, error, .. }) = refusal(&network, request, "").await;
         assert_eq!((status, code), (503, ErrorCode::Damaged));
         assert!(error.contains("`verdicts` is damaged: verdict 0"), "{error}");
     }

@@ -126,3 +126,38 @@ async fn without_a_quorum_a_submission_stays_pending() {
     let stalled = async || network.ask("GET", "/", "").await.1.contains("Nothing has become final");
     eventually(async || stalled().await.then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_report_that_counted_is_a_repeat_after_its_undisputed_block_has_ended() {
+    let network = Network::ready().await;
+    let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
+    let reporters = network.back(block, 300).await;
+    network.count(reporters[1], block, valid).await;
+    for node in 0..VALIDATORS {
+        assert!(!network.verdict(node, block).await.verdict.disputed);
+        for validator in 0..VALIDATORS {
+            let report = network.report(validator, block, valid);
+            let due = if reporters.contains(&validator) { Outcome::Repeat } else { Outcome::Late };
+            assert_eq!(network.client(node).submit_report(&report).await.unwrap().status, due);
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is told Late")]
+async fn known_issue_so_it_is_on_a_node_that_has_forgotten_the_block() {
+    let network = Network::ready().await;
+    let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
+    let [backer, checker] = network.back(block, 300).await;
+    network.count(checker, block, valid).await;
+    network.verdict(0, block).await;
+    network.open(2).await;
+    let node = network.members[0].handle.clone();
+    let restarted = lattice_api::router(node, <_>::default(), || 0, lattice_pages::routes());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = network.client(0).at(&format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(lattice_api::serve(listener, restarted));
+    let report = network.report(backer, block, valid);
+    let status = eventually(async || client.submit_report(&report).await.ok()).await.status;
+    assert!(status == Outcome::Repeat, "it is told {status:?}");
+}

@@ -4,12 +4,13 @@ use crate::{
     mock::SEED,
     rig::{Running, Validator, genesis, listen, verdict},
 };
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use lattice_api::{
+    client::once_sure,
     following::UpstreamState::Current,
     wire::{ErrorCode, Outcome},
 };
-use lattice_protocol::{Block, Secret, Signed, Verdict};
+use lattice_protocol::{Block, Finding, Reading, Report, Secret, Signed, Verdict};
 use lattice_store::MemoryDisk;
 use std::{
     sync::Arc,
@@ -145,10 +146,8 @@ async fn clients_share_the_question_how_far_the_log_is() {
     assert!(validator.conduct.lock().statuses <= most);
 }
 
-/// The copy that comes back round gets `catching-up`, and a refusal must be unanimous.
 #[tokio::test]
-#[should_panic(expected = "the refusal is lost: Some(CatchingUp)")]
-async fn known_issue_followers_of_each_other_pass_on_their_validator_s_refusal() {
+async fn followers_of_each_other_pass_on_their_validator_s_refusal() {
     let validator = Validator::with(&genesis(), &[]).await;
     validator.conduct.lock().refuses = Some(ErrorCode::Refused);
     let places = [listen().await, listen().await];
@@ -162,4 +161,88 @@ async fn known_issue_followers_of_each_other_pass_on_their_validator_s_refusal()
     validator.run_until(|| pair.iter().all(is_set)).await;
     let code = pair[0].client.submit_block(&block(1, 1)).await.unwrap_err().code();
     assert!(code == Some(ErrorCode::Refused), "the refusal is lost: {code:?}");
+}
+
+#[tokio::test]
+async fn so_does_each_of_a_circle() {
+    let validator = Validator::with(&genesis(), &[]).await;
+    validator.conduct.lock().refuses = Some(ErrorCode::Refused);
+    let places = [listen().await, listen().await, listen().await];
+    let [a, b, c] = places.each_ref().map(|(_, url)| url.clone());
+    let mut upstreams = [vec![&*validator.url, &c], vec![&a, &c], vec![&b]].into_iter();
+    let circle = places.map(|place| {
+        Running::at(place, &genesis(), &Arc::new(MemoryDisk::new()), &upstreams.next().unwrap())
+    });
+    let is_set = |it: &Running| {
+        it.is_ready_with(0) && it.status().upstreams.iter().all(|it| it.state == Current)
+    };
+    validator.run_until(|| circle.iter().all(is_set)).await;
+    for follower in &circle {
+        assert_eq!(last_word(follower, &block(1, 1)).await, Err(Some(ErrorCode::Refused)));
+    }
+}
+
+/// On a crowded machine an upstream can look silent for a moment.
+async fn last_word(of: &Running, block: &Signed<Block>) -> Result<Outcome, Option<ErrorCode>> {
+    let answer = once_sure(|| of.client.submit_block(block)).await;
+    answer.map(|receipt| receipt.status).map_err(|error| error.code())
+}
+
+#[tokio::test]
+async fn a_line_forwards_up_to_its_stated_length_and_a_longer_one_says_why_not() {
+    let validator = Validator::with(&genesis(), &[]).await;
+    let mut line = vec![Running::behind(&[&validator.url]).await];
+    for last in 0..16 {
+        line.push(Running::behind(&[line[last].client.url()]).await);
+    }
+    let says_why = || line[16].status().warnings.iter().any(|it| it.contains("within 16"));
+    validator.run_until(|| line[15].is_ready_with(0) && says_why()).await;
+    assert_eq!(last_word(&line[15], &block(1, 1)).await, Ok(Outcome::Counted));
+}
+
+#[tokio::test]
+async fn one_shard_s_backlog_leaves_a_place_for_another_shard_at_the_same_address() {
+    let (one, other, follower) = behind_two().await;
+    [&one, &other].iter().for_each(|it| it.conduct.lock().holds_shard = Some(0));
+    let (client, backlog) = (&follower.client, Vec::from_iter((0..120).map(|slot| block(slot, 1))));
+    let mut backlog = FuturesUnordered::from_iter(backlog.iter().map(|it| client.submit_block(it)));
+    assert_eq!(backlog.next().await.unwrap().unwrap_err().code(), Some(ErrorCode::Busy));
+    let modest = Block { shard: 1, ..block(1, 1).message };
+    let modest = Secret::test_producer(SEED, 1).sign(genesis().id(), modest);
+    assert_eq!(client.submit_block(&modest).await.unwrap().status, Outcome::Counted);
+}
+
+#[tokio::test]
+async fn only_a_validator_can_say_whether_a_report_on_an_undisputed_block_had_counted() {
+    let validator = Validator::with(&genesis(), &[verdict(0)]).await;
+    let follower = Running::behind(&[&validator.url]).await;
+    validator.run_until(|| follower.is_ready_with(1)).await;
+    let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
+    let report = Report { validator: 0, block: verdict(0).block(), reading };
+    let report = Secret::test_validator(SEED, 0).sign(genesis().id(), report);
+    let receipt = once_sure(|| follower.client.submit_report(&report)).await;
+    assert_eq!(receipt.unwrap().status, Outcome::Repeat);
+}
+
+#[tokio::test]
+async fn a_live_page_is_called_a_validator_s_and_not_missing() {
+    let (.., follower) = behind_two().await;
+    let code = async |path| follower.client.read::<()>(path).await.unwrap_err().code().unwrap();
+    let pages = "/ /validators /validators/0 /shards /shards/0 /blocks /blocks/0/1 \
+                 /blocks/0/1/dispute.svg /history /disputes /changes /search?q=1";
+    for page in pages.split(' ') {
+        assert_eq!(code(page).await, ErrorCode::ValidatorsOnly, "{page}");
+    }
+    assert_eq!(code("/v1/history/0").await, ErrorCode::NotFound);
+}
+
+/// The mock says `counted`, and logs nothing.
+#[tokio::test]
+#[should_panic(expected = "the receipt is forged")]
+async fn known_issue_a_lone_upstream_cannot_forge_a_receipt() {
+    let liar = Validator::with(&genesis(), &[]).await;
+    let follower = Running::behind(&[&liar.url]).await;
+    liar.run_until(|| follower.is_ready_with(0)).await;
+    let word = last_word(&follower, &block(1, 1)).await;
+    assert!(word != Ok(Outcome::Counted), "the receipt is forged");
 }

@@ -2,17 +2,25 @@
 
 use crate::rig::{Validator, genesis, verdicts};
 use futures::{StreamExt, TryStreamExt};
-use lattice_api::{Source, client::Client, wire::Event};
+use lattice_api::{
+    Source,
+    client::Client,
+    wire::{ErrorCode, Event},
+};
 use lattice_protocol::{Anchor, Committee};
 
 const KEPT: u64 = 4;
 
 /// A history of 8 verdicts, and one of 12 that keeps the first [`KEPT`].
 async fn old_and_new(version: u16, forked: bool) -> [Client; 2] {
+    salted(version, forked, [0; 32]).await
+}
+
+async fn salted(version: u16, forked: bool, salt: [u8; 32]) -> [Client; 2] {
     let old = Validator::with(&genesis(), &verdicts(0..KEPT)).await;
     old.switch_to(version);
     let mut file = genesis().genesis().clone();
-    file.anchors.push(Anchor::at(old.latest().finality().unwrap().clone(), [0; 32]));
+    file.anchors.push(Anchor::at(old.latest().finality().unwrap().clone(), salt));
     file.anchors[0].forked = forked;
     old.grow(&verdicts(KEPT..8));
     let new = Validator::with(&Committee::new(file).unwrap().into(), &verdicts(0..12)).await;
@@ -68,4 +76,59 @@ async fn a_page_follows_another_only_if_all_before_it_was_kept() {
         assert_eq!(next.status(), if from <= KEPT { 200 } else { 410 });
     }
     assert_eq!(page(&new, 13).send().await.unwrap().status(), 410);
+}
+
+#[tokio::test]
+async fn an_id_of_0_5_0_is_not_taken_for_one_of_a_history_that_a_later_release_began() {
+    let [_, new] = salted(5, false, Anchor::salt_from([0; 32])).await;
+    assert_eq!(resume(&new, "11-0-0").await, Ok(KEPT));
+    assert_eq!(resume(&new, "17-0-0").await, Err(410));
+}
+
+#[tokio::test]
+async fn no_reader_s_restart_or_failover_lets_a_stale_position_pass() {
+    for hops in [1, 2] {
+        let [old, new] = old_and_new(6, false).await;
+        assert_eq!(old.verdicts(0, 100).await.unwrap().next, 8);
+        let moved = (0..hops).fold(old, |client, _| client.at(new.url()));
+        for from in (0..=8).chain([KEPT, 8]) {
+            let refusal = moved.clone().verdicts(from, 100).await.err().and_then(|it| it.code());
+            assert_eq!(refusal, (from > KEPT).then_some(ErrorCode::OtherHistory), "from {from}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_saw_nothing_which_was_given_up_pages_on() {
+    let [old, new] = old_and_new(6, false).await;
+    old.verdicts(0, KEPT as usize).await.unwrap();
+    let moved = old.at(new.url());
+    for from in KEPT..12 {
+        assert_eq!(moved.verdicts(from, 1).await.unwrap().next, from + 1);
+    }
+}
+
+async fn get(of: &Client, path: &str) -> reqwest::Response {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(format!("{}{path}", of.url())).send().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_refusal_says_where_to_read_again() {
+    for (forked, kept) in [(false, KEPT), (true, 0)] {
+        let [old, new] = old_and_new(6, forked).await;
+        let refusal = get(&new, &format!("/v1/events?after={}", ids(&old, 8).await[7])).await;
+        let place = refusal.json::<serde_json::Value>().await.unwrap()["resume"].take();
+        assert_eq!(place["from"], kept);
+        assert_eq!(resume(&new, place["after"].as_str().unwrap()).await, Ok(kept));
+    }
+}
+
+/// A reader of the new history sends the very same requests.
+#[tokio::test]
+#[should_panic(expected = "verdicts are skipped")]
+async fn known_issue_a_position_that_names_no_history_skips_nothing() {
+    let [_, new] = old_and_new(5, false).await;
+    let page = get(&new, "/v1/verdicts?from=8").await.status();
+    assert!(page == 410 || resume(&new, "23-0-0").await == Err(410), "verdicts are skipped");
 }

@@ -15,7 +15,7 @@ use lattice_api::{
     wire::{ErrorCode, Outcome, Receipt},
 };
 use lattice_follower::Follower;
-use lattice_protocol::{Block, Committee, Decision, Digest, Signed, Succession, Verdict};
+use lattice_protocol::{Block, Committee, Decision, Digest, Report, Signed, Succession, Verdict};
 use lattice_store::{MemoryDisk, StoreError};
 use parking_lot::Mutex;
 use std::{
@@ -77,8 +77,12 @@ pub struct Conduct {
     pub serves_only_history: bool,
     pub refuses_history: Option<ErrorCode>,
     pub refuses: Option<ErrorCode>,
+    /// Its blocks get no answer.
+    pub holds_shard: Option<u16>,
     /// How many requests for a status have come.
     pub statuses: usize,
+    /// For each request so far, whether it was for the history.
+    pub polls: Vec<bool>,
     /// It serves the history of this one, as if its own came late.
     pub delayed: Option<String>,
     pub blocks: Vec<Block>,
@@ -112,6 +116,9 @@ impl Validator {
         let [for_blocks, for_proofs, for_all] = [(); 3].map(|()| conduct.clone());
         let take_block = async move |Json(block): Json<Signed<Block>>| {
             for_blocks.lock().blocks.push(block.message);
+            if for_blocks.lock().holds_shard == Some(block.message.shard) {
+                std::future::pending::<()>().await;
+            }
             if let Some(code) = for_blocks.lock().refuses {
                 return Err(code.because("it says so"));
             }
@@ -121,11 +128,17 @@ impl Validator {
                 conflicting: false,
             })
         };
+        let take_report = async |Json(report): Json<Signed<Report>>| Receipt {
+            status: Outcome::Repeat,
+            block: report.message.block,
+            conflicting: false,
+        };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {
             let Conduct { lie, hangs, serves_only_history, refuses_history, .. } = *for_all.lock();
             let is_history = request.uri().path() == "/v1/history";
             for_all.lock().statuses += usize::from(request.uri().path() == "/v1/status");
+            for_all.lock().polls.push(is_history);
             let delayed = for_all.lock().delayed.clone().filter(|_| is_history);
             let lie = lie.filter(|_| is_history);
             async move {
@@ -150,6 +163,7 @@ impl Validator {
         };
         let others = Router::new()
             .route("/v1/blocks", post(take_block))
+            .route("/v1/reports", post(take_report))
             .route("/v1/proofs", post(take_proof));
         let (listener, url) = listen().await;
         tokio::spawn(lattice_api::serve(listener, mock.router(others).layer(from_fn(misbehave))));

@@ -202,3 +202,17 @@ async fn it_denies_nothing_while_its_heights_keep_arriving_late() {
         assert_eq!(answer.unwrap_err().code(), Some(ErrorCode::CatchingUp));
     }
 }
+
+/// A proxy that takes two nodes in turn gives each the requests at every other place.
+#[tokio::test]
+async fn the_requests_to_a_lagging_upstream_keep_no_step() {
+    let laggard = Validator::with(&genesis(), &[]).await;
+    laggard.conduct.lock().refuses_history = Some(ErrorCode::CatchingUp);
+    let _follower = Running::behind(&[&laggard.url]).await;
+    let turns_missed = || {
+        let polls = laggard.conduct.lock().polls.clone();
+        assert!(polls.len() < 200, "the polls and the other requests come in pairs");
+        polls.chunks_exact(2).filter(|pair| pair[0] == pair[1]).count()
+    };
+    until(|| turns_missed() >= 4).await;
+}

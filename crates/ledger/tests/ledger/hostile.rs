@@ -92,7 +92,7 @@ proptest! {
             prop_assert_eq!(reporters.len(), reports.len());
             prop_assert_eq!(verdict.reason.is_some(), verdict.decision == Decision::Reject);
             // Released verifiers recompute only such a verdict, and check each report as one.
-            prop_assert!(verdict.extension.is_empty());
+            prop_assert!(verdict.extension.is_empty() || verdict.alarm == Some(Alarm::NoQuorum));
             let is_derived = |it: &Evidence| it.estimate_us == it.reading().estimate_us();
             prop_assert!(verdict.reports.iter().all(is_derived));
             prop_assert!(verdict.disputed || verdict.reports.is_empty());

@@ -20,6 +20,7 @@ mod objections;
 mod old_motions;
 mod orders;
 mod premises;
+mod retelling;
 mod roll_calls;
 mod roster;
 mod scattered_backers;

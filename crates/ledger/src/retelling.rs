@@ -1,8 +1,7 @@
 //! Whom a verdict benched, retold from its reports.
 
-pub use lattice_ledger::BenchCause;
-use lattice_ledger::{Class, Sanction, sanctions};
-use lattice_protocol::{Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict};
+use crate::{BenchCause, Class, Sanction, sanctions::sanctions};
+use lattice_protocol::{Alarm, Evidence, Finding, Note, Reason, Role, Rules, ValidatorId, Verdict};
 use lattice_rules::{Claim, judge};
 
 /// An earlier protocol could open a dispute with no objection, and a witness then object first.
@@ -18,18 +17,45 @@ pub fn benchings(rules: &Rules, verdict: &Verdict) -> Vec<Sanction> {
     }
     let reports = &verdict.reports;
     let opener = opener(rules, reports).map(|report| report.validator);
+    let noted =
+        [Class::Short, Class::Bad].into_iter().find(|&it| verdict.extension.has(note_of(it)));
     let is_spared = verdict.reason == Some(Reason::Unavailable);
-    // A verdict names neither its protocol nor its class, but a guarded report shows both. So does
+    // Few verdicts name their class, and none its protocol, but a guarded report shows both. So does
     // a lack of backers, whom only a short block's dispute without a band can lack.
     let class = match reports.iter().find(|report| report.reading().is_guarded()) {
         Some(report) if report.finding != Finding::Valid => Class::Bad,
-        None if reports.iter().any(|report| report.role == Role::Backer) => {
+        None if noted.is_none() && reports.iter().any(|report| report.role == Role::Backer) => {
             return of_an_earlier_protocol(rules, reports, opener.filter(|_| !is_spared));
         }
         _ => Class::Short,
     };
     let claims: Vec<_> = reports.iter().map(Claim::from).collect();
-    sanctions(rules, (!is_spared).then_some(class), &claims, judge(rules, reports).bounds, opener)
+    sanctions(
+        rules,
+        noted.or((!is_spared).then_some(class)),
+        &claims,
+        judge(rules, reports).bounds,
+        opener,
+    )
+}
+
+fn note_of(class: Class) -> Note {
+    match class {
+        Class::Short => Note::Short,
+        Class::Bad => Note::Bad,
+    }
+}
+
+/// A verdict keeps no votes, so without a quorum its reports may not show the `class` by which it
+/// benched. Only then is that noted, since released verifiers recompute no verdict with an extension.
+pub(crate) fn note_class(rules: &Rules, verdict: &mut Verdict, class: Option<Class>) {
+    let Some(class) = class.filter(|_| verdict.alarm == Some(Alarm::NoQuorum)) else { return };
+    let benched = |it: &Verdict| Vec::from_iter(benchings(rules, it).iter().map(|it| it.validator));
+    let noted =
+        Verdict { extension: verdict.extension.clone().and(note_of(class)), ..verdict.clone() };
+    if benched(&noted) != benched(verdict) {
+        *verdict = noted;
+    }
 }
 
 fn of_an_earlier_protocol(
@@ -53,21 +79,4 @@ fn of_an_earlier_protocol(
 pub fn bench_cause(rules: &Rules, verdict: &Verdict, validator: ValidatorId) -> Option<BenchCause> {
     let all = benchings(rules, verdict);
     all.iter().find(|sanction| sanction.validator == validator).map(|sanction| sanction.cause)
-}
-
-/// The ledger benches them if over a third voted against the block, but a verdict keeps no votes.
-#[test]
-#[should_panic(expected = "the benching is not retold")]
-fn known_issue_backers_are_shown_as_benched_though_a_third_lacked_the_data() {
-    use crate::fixtures::{valid, verdict};
-    let objection = Evidence {
-        finding: Finding::Invalid,
-        probe_ns: 1 | 1 << 31,
-        ..valid(1, Role::Checker, 300_000)
-    };
-    assert!(objection.reading().is_guarded());
-    let reports = vec![valid(0, Role::Backer, 300_000), objection];
-    let verdict = Verdict { reason: Some(Reason::Unavailable), reports, ..verdict(0, 2) };
-    let cause = bench_cause(&Rules::default(), &verdict, 0);
-    assert_eq!(cause, Some(BenchCause::Backer), "the benching is not retold");
 }

@@ -1,0 +1,33 @@
+//! A verdict alone shows whom it benched.
+
+use crate::harness::*;
+use lattice_ledger::benchings;
+use lattice_protocol::*;
+
+/// Of eleven, three vouch and one objects. Of the rest, each number reads the block as good or as
+/// bad, and each number lacks its data.
+#[test]
+fn a_dispute_without_a_quorum_is_retold_as_the_ledger_judged_it() {
+    let mut notes = Vec::new();
+    for (readers, lacking) in (0..=7).flat_map(|it| (0..=7 - it).map(move |rest| (it, rest))) {
+        for read in [valid(400), overrun()] {
+            let mut net = Net::new(11, 2, 3);
+            let block = net.submit();
+            let order = net.order(block);
+            net.report_all(&order[..3], block, valid(400));
+            net.report_all(&order[3..4], block, timeout());
+            net.read_all(&order[4..4 + readers], block, read);
+            let passes = Vec::from_iter(order[11 - lacking..].iter().map(|&by| unable(by, block)));
+            let verdict = net.log(&passes).verdicts.pop();
+            let verdict = verdict.unwrap_or_else(|| net.verdict_within(400));
+            let retold = benchings(net.ledger.rules(), &verdict);
+            assert_eq!(
+                Vec::from_iter(retold.iter().map(|it| it.validator)),
+                Vec::from_iter((0..11).filter(|&id| net.benched(id).is_some())),
+                "{readers} read {read:?}, and {lacking} lack the data"
+            );
+            notes.push(verdict.extension);
+        }
+    }
+    assert!([Note::Short, Note::Bad].iter().all(|&note| notes.iter().any(|it| it.has(note))));
+}

@@ -1,0 +1,12 @@
+# A lone upstream can forge a receipt
+
+This stays open (`known_issue_a_lone_upstream_cannot_forge_a_receipt`). These options were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Answer 202 until the block's verdict proves it | A client that waits for `counted` before it sends its reports would never send them, and no verdict shows an undisputed block's reports |
+| Demand two answers | A follower with one upstream, or with a hung one, could take nothing |
+| Prove that a batch has the entry | It needs a new proof from every upstream. And whether a logged entry counted is the ledger's decision, which a follower cannot replay |
+| Commit to the counted entries in each header | Sound, but the header's layout is fixed for good, and the snapshot that it names comes only every 64 heights |
+
+A forged `counted` makes a producer stop sending. It never gets a verdict for that block, and may send it again at any time.
