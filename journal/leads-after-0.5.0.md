@@ -35,18 +35,18 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 28 | A node in congestion advises that history may be lost | Not tried |  |
 | 29 | `check-executor` misses exits and drifting probes | Mended | `what-check-executor-passed.md` |
 | 30 | A block from before a growth needs its old quorum | Mended | `a-blocks-judges.md` |
-| 31 | Liars signal for a switch and stay away | Open | They must now also answer the muster: `a-failed-switch.md` |
-| 32 | A node behind a firewall misses the switch for good | Not tried |  |
-| 33 | Signals stay open after a plain restart | Partly tried | A node now withdraws its signal: `upgrades-by-both-ways.md` |
-| 34 | A restart at a switch finds its folder held | Not tried |  |
-| 35 | The margin at a switch's lapse rests on timing | Partly mended | Argued, and not run: `a-failed-switch.md` |
-| 36 | Some rules keep 0.4.0 from signalling a switch | Not tried |  |
+| 31 | Liars signal for a switch and stay away | Cannot be mended | `a-failed-switch.md` |
+| 32 | A node behind a firewall misses the switch for good | Mended | Run behind such a firewall, it joined after 6 s: `power-cut-with-previous.md` |
+| 33 | Signals stay open after a plain restart | Mended | `half_use_the_flag_and_half_do_not` waits for them to go: `upgrades-by-both-ways.md` |
+| 34 | A restart at a switch finds its folder held | Mended | `folder-held-by-an-orphan.md` |
+| 35 | The margin at a switch's lapse rests on timing | Mended | The model lets any nodes differ on a lapse: `one-rule-for-the-release.md` |
+| 36 | Some rules keep 0.4.0 from signalling a switch | Cannot be mended | The limit is in 0.4.0's ledger. `lattice status` names the rule, and the manual says so |
 | 37 | `reset` after `init` on a rival's folder leaves the network waiting | Not tried |  |
 | 38 | One operator's bad keys stop an election | Mended | `rosters-that-stalled.md` |
 | 39 | A flood puts off a vacating | Partly tried | In the simulation the seats go, but blocks wait 139 s: `checks-loosened-in-0.5.0.md` |
 | 40 | A data source ends its node | Mended | `source-that-ended-its-node.md` |
 | 41 | A full output pipe hangs an executor | Mended | `children-that-outlived-their-node.md` |
-| 42 | A rough switch made 123 of 201 blocks late | Not tried |  |
+| 42 | A rough switch made 123 of 201 blocks late | Partly tried | No block was late on one crowded core: `rolling-upgrades.md` |
 | 43 | `chaos` on 900 took 76.8 s | Not tried |  |
 | 44 | `large-storm`'s waits rose each minute | Not tried |  |
 | 45 | 100 overlong blocks a minute among 90 are late | Not tried |  |

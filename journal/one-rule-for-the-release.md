@@ -32,6 +32,7 @@ The model has no time, and each step sees the true count. The timers, the socket
 ## What stays open
 
 - [Liars who come to a switch and then stay away](a-failed-switch.md).
-- A liar answers as the old release and does not vote, while an honest node waits without `--previous`. The count then says that the old release could go on (`known_issue_a_liar_cannot_keep_a_mixed_upgrade_split`). Either flag, used by all, ends it.
+- A liar answers as the old release and does not vote, while an honest node waits without `--previous`. The count then says that the old release could go on (`known_issue_a_liar_cannot_keep_a_mixed_upgrade_split`). It ends once all use the flag, or none does.
   Stopping a child after a minute without a height would mend it. But children must be down together to meet, so for over a minute, and two power cuts in a row would then halt an honest network.
+- [A cut link in a mixed upgrade](switch-across-a-cut-link.md).
 - With 0.4.0 as the child, a count needs the child's port, so a standstill beside a stranger costs a stop of up to 10 s.
