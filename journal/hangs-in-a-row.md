@@ -8,7 +8,7 @@
 
 **Fix.** While a shard is charged for a second or more, a backer's or checker's call gets 1.5 × `back_limit`: 1.5 s in place of 4. Disputes keep the whole limit, and so does sleep on the reference machine.
 
-**Test.** `shards_that_begin_to_hang_at_once_leave_the_others_their_minute`: 35 s in place of 72.
+**Test.** `shards_that_begin_to_hang_at_once_leave_the_others_their_minute`: 35 s in place of 72. On a host with a load of about 70, the tester's hanging blocks took up to 6 s in three runs.
 
 **Cost.** In that time, a block with one call of over 1.5 s gets a pass, as one of short calls does at first. The contract allows a call 200 ms.
 

@@ -29,6 +29,9 @@ The longest wait in seconds, in log time with the real ledger and planner. X is 
 | In turn, 15 s each | Burst of 12 | X | 181 |
 | Three requests a second | 40 shards for 3 minutes | Not run | 254 |
 
+On four real nodes, the tester's silent store now has its blocks rejected after 52 s. A burst of 20 on a shared line of 7 s each was accepted whole within 210 s.
+With 38 of 40 shards at 22 s, all 1,520 blocks were accepted within 30 s. With those hanging, all were rejected within 54 s. The last three are one run each.
+
 **What failed.**
 
 | Try | Result |
