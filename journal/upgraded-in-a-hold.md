@@ -20,4 +20,4 @@ set-up now has the notes that 0.5.0 leaves. `but_not_one_that_has_only_passed_th
 **What stays.** A node that also loses its folder has lost those notes, and marks are not checked against them. The old
 program has then made a binding rival, as in its own forks.
 
-**Cost.** One file of 60 lines reads an old release's notes.
+**Cost.** One small file reads an old release's notes.

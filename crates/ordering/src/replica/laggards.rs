@@ -36,6 +36,19 @@ impl Replica {
         (!is_rolled_back).then_some(self.saved_voted.min(before_hold))
     }
 
+    /// Rule T8. It has helped those that went back to notarize a rival, which outranks the witness's lock.
+    pub(super) fn retire_record_if_it_has_backed_a_rival(&mut self) {
+        let seats = self.committee.seats();
+        if self.claim != Claim::RolledBack
+            && self.released_hold().is_some_and(|it| !it.shown.is_empty())
+            && self.hold.records.rolled_back.len() >= 2 * seats.quorum() - seats.count()
+        {
+            tracing::warn!("the previous release has voted beside disks that had gone back");
+            self.join_anew();
+            self.save_claim(Claim::RolledBack);
+        }
+    }
+
     pub(super) fn doubt_record_if_a_quorum_is_behind(&mut self) {
         let (seats, newest) = (self.committee.seats(), self.progress().notarized);
         let PeersRecords { rolled_back, voted } = &self.hold.records;

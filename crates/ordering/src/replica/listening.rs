@@ -17,13 +17,13 @@ pub struct Listening {
 
 struct Presence {
     since: Instant,
-    /// One that has not joined is asked again and again, so it is away if it is silent beyond this.
-    due: Option<Instant>,
+    /// It is asked again and again, so it is away if it is silent beyond this.
+    due: Instant,
 }
 
 impl Presence {
     fn lasts(&self, now: Instant) -> bool {
-        self.due.is_none_or(|due| now <= due)
+        now <= self.due
     }
 }
 
@@ -31,9 +31,13 @@ impl Listening {
     pub fn note_answer(&mut self, peer: ValidatorId, credence: Credence, now: Instant) {
         let stayed = self.present.remove(&peer).filter(|it| it.lasts(now));
         if credence.has_own_record() {
-            let due = (!credence.has_joined()).then_some(now + AWAY_AFTER);
+            let due = now + AWAY_AFTER;
             self.present.insert(peer, Presence { since: stayed.map_or(now, |it| it.since), due });
         }
+    }
+
+    pub fn is_present(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.present.get(&peer).is_some_and(|it| it.lasts(now))
     }
 
     /// Whether it must answer again soon, or will count as away.
