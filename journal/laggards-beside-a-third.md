@@ -32,5 +32,5 @@ bound the cost.
   hold, so the same rule would let liars stop those. The witnesses would have to attest that the draft is older than the
   restart, which we did not build. Under a silent hold they would know nothing at all.
 
-**Cost.** Two stories of `thirds.rs` went on by themselves, and now end with `trust`. The simulation allows that wait when
+**Cost.** Two stories of `thirds.rs`, one of `lost_records.rs` and seed 10000119 needed no operator, and now need `trust`. The simulation allows that wait when
 `2q − n` machines have gone back. An answer is up to 11 bytes longer.

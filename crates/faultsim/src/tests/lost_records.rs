@@ -16,9 +16,11 @@ use crate::{
 
 #[test]
 fn a_quorum_of_laggards_and_lost_records_waits_for_a_node_that_is_intact() {
-    for (validators, loss) in [(6, EmptyMachine), (6, CopiedMachine), (9, EmptyMachine)] {
+    for (validators, loss) in [(6, EmptyMachine), (9, EmptyMachine)] {
         assert_eq!(run(&amnesia(validators, loss)).unwrap().outcome, Outcome::Waited);
     }
+    // Beside old records the laggards look restored too, so they then wait for their operators.
+    assert_eq!(run(&amnesia(6, CopiedMachine)).unwrap().outcome, Outcome::Trusted);
 }
 
 /// The first `restored` come back from backups, and the rest go down.
