@@ -179,8 +179,16 @@ async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
     homes.folder.says(&format!("trust {}", homes.flags(0)), 2, "a later vote");
     homes.folder.run(&format!("reset --forget-history {}", homes.flags(2)), 0);
     for node in 0..3 {
+        let home = homes.folder.path(&node.to_string());
+        let stamp = || {
+            let mut files = std::fs::read_dir(&home).unwrap().flatten().map(|it| it.path());
+            std::fs::read(files.find(|it| it.extension() == Some("stamp".as_ref()))?).ok()
+        };
+        let before = stamp();
         homes.start(node);
         homes.until(node, async |api| Some(api.status().await.is_ok())).await;
+        // A node answers before it has saved its doubt. `reset` has saved node 2's.
+        homes.until(node, async |_| Some(node == 2 || stamp() != before)).await;
         homes.kill(node);
     }
     // A copy of such a record is no better.

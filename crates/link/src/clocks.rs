@@ -30,11 +30,12 @@ impl Clocks {
     }
 
     /// Some honest peer's clock runs at least so many times as fast as ours. It is never under 1.
-    pub fn lead(&self, seats: &Seats) -> f64 {
+    /// Seats that are `down` use up the allowance for faults, so fewer of the rest can be lying.
+    pub fn lead(&self, seats: &Seats, down: usize) -> f64 {
         let seated = self.leads.iter().filter(|&(&peer, _)| seats.contains(peer));
         let mut leads = Vec::from_iter(seated.map(|(_, &lead)| lead));
         leads.sort_by(|a, b| b.total_cmp(a));
-        leads.get(seats.faulty()).copied().unwrap_or(1.0)
+        leads.get(seats.faulty().saturating_sub(down)).copied().unwrap_or(1.0)
     }
 }
 
@@ -43,7 +44,7 @@ mod tests {
     use super::*;
 
     /// Among seven, after one comparison for each row of peers' paces.
-    fn lead_after(rounds: &[&[f64]]) -> f64 {
+    fn clocks_after(rounds: &[&[f64]]) -> Clocks {
         let (mut clocks, mut now) = (Clocks::default(), Instant::now());
         let mut stamps_ms = [u32::MAX - 5; 6];
         (0..6).for_each(|peer| clocks.note(peer, stamps_ms[0], now));
@@ -55,7 +56,17 @@ mod tests {
                 clocks.note(peer, *stamp_ms, now);
             }
         }
-        clocks.lead(&Seats::full(7))
+        clocks
+    }
+
+    fn lead_after(rounds: &[&[f64]]) -> f64 {
+        clocks_after(rounds).lead(&Seats::full(7), 0)
+    }
+
+    #[test]
+    fn in_a_bare_quorum_one_peer_can_show_a_lead() {
+        let clocks = clocks_after(&[&[1.25, 1.0, 1.0, 1.0]]);
+        assert_eq!([1, 2].map(|down| clocks.lead(&Seats::full(7), down)), [1.0, 1.25]);
     }
 
     #[test]

@@ -357,7 +357,8 @@ impl Link {
 
     /// Some honest peer's clock runs at least so many times as fast as ours. It is never under 1.
     pub fn clock_lead(&self) -> f64 {
-        self.clocks.lead(self.committee.seats())
+        let (silent, detoured) = self.routes.census();
+        self.clocks.lead(self.committee.seats(), silent.saturating_sub(detoured) as usize)
     }
 
     /// Checks routes, and asks again for overdue fragments. Call it on every tick.
