@@ -77,7 +77,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     args.learn_shards(&mut succession, &secret)?;
     let mut refusal = None;
-    loop {
+    'anew: loop {
         let era = succession.current().era();
         for (shard, is_held) in args.shards_to_try(&succession, &secret) {
             // The key may be back at any moment, and a block sent to a free slot would then count.
@@ -85,6 +85,14 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
                 continue;
             }
             let block = args.block(succession.current(), shard, executor())?;
+            // Only now, so that a block which cannot be made is refused without a node.
+            let is_fixed = |it: &Succession| args.fixed_shard(it).is_some();
+            if args.shard.is_none() && is_fixed(&succession) {
+                args.learn_changes(&mut succession, NOT_READY, is_fixed)?;
+                if !is_fixed(&succession) {
+                    continue 'anew;
+                }
+            }
             match submit(&args, &secret.sign(succession.first().id(), block), &mut succession) {
                 Err(error) => match error.downcast_ref().and_then(ClientError::code) {
                     Some(ErrorCode::BadSignature) => refusal = Some(error),

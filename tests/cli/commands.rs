@@ -304,13 +304,35 @@ fn submit_needs_a_shard_just_while_the_key_has_several() {
     folder.says(&format!("{SUBMIT} --key shard0.key {node}"), 0, "shard 0, slot 1: logged");
 }
 
-#[test]
-fn submit_leaves_the_genesis_files_only_shard_once_that_is_retired() {
+fn folder_of_one_shard() -> (Folder, Digest) {
     let (folder, mut genesis) = (folder(), vectors()["genesis"].take());
     genesis["producers"].as_array_mut().unwrap().truncate(1);
     genesis["rules"]["shards"] = 1.into();
     folder.write("genesis.json", genesis.to_string());
     let network = *Committee::new(serde_json::from_value(genesis).unwrap()).unwrap().id();
+    (folder, network)
+}
+
+#[test]
+fn submit_needs_a_shard_once_a_second_is_added_to_a_genesis_of_one() {
+    for (producer, code, said) in [(0, 2, "for shards [0, 1]"), (1, 0, "shard 0, slot 1: logged")] {
+        let (folder, network) = folder_of_one_shard();
+        let key = Secret::test_producer(1, producer).signing_key();
+        let added = [handover_in(&network, 0, vec![Change::AddShard { shard: 1, key }])];
+        let node = node(move |path, times| match (path, times) {
+            ("/v1/status" | CURRENT, _) => {
+                Some((200, json!(Status { network, ..Status::default() })))
+            }
+            ("/v1/handovers", 0) => page_of(&added),
+            _ => None,
+        });
+        folder.says(&format!("{SUBMIT} --key shard0.key {node}"), code, said);
+    }
+}
+
+#[test]
+fn submit_leaves_the_genesis_files_only_shard_once_that_is_retired() {
+    let (folder, network) = folder_of_one_shard();
     let key = Secret::test_producer(1, 0).signing_key();
     let changes = vec![Change::AddShard { shard: 1, key }, Change::RetireShard { shard: 0 }];
     let moved = [handover_in(&network, 0, changes)];
