@@ -8,7 +8,7 @@
 
 **Fix.** Refusals are counted for each block. A good block's count falls only for proposals that give that block up, so it again takes 12 censors in a row.
 
-**Test.** `twelve_proposals_are_refused_for_each_block_and_height_whatever_comes_between`. No simulated liar plays this: a liar has two answers to give on a block, so it takes some twenty whole nodes and two disputes that end at one height.
+**Test.** `twelve_proposals_are_refused_for_each_block_and_height_whatever_comes_between`. `liars_who_use_up_the_refusals_for_one_block…` plays it on 40 whole nodes, with two disputes that end at one height.
 
 **Cost.** Liars with several disputes can now stall one height for 12 terms on each. They could do so before, at one height for each.
 

@@ -239,3 +239,17 @@ fn nothing_that_protocol_3_held_is_lost() {
         [(Accept, &[objector][..])]
     );
 }
+
+/// Its plain timeout is the same as a liar's, and sparing liars would let one force a second rejection.
+#[test]
+#[should_panic(expected = "an honest lane is benched")]
+fn known_issue_an_earlier_protocols_honest_objector_is_not_benched() {
+    let reports =
+        vec![evidence(0, Role::Backer, valid(990)), evidence(1, Role::Checker, timeout())];
+    let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
+    net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
+    net.read_all(&[2], block, valid(990));
+    net.report_all(&[2], block, valid(990).guarded());
+    assert_eq!(net.verdict_within(60).slashed, [0; 0]);
+    assert!(net.benched(1).is_none(), "an honest lane is benched");
+}

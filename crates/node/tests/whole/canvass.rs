@@ -30,6 +30,16 @@ impl Tap for Voter {
     }
 }
 
+async fn submit_in_turn(cluster: &Cluster, turns: [Vec<Entry>; 3]) {
+    for entries in turns {
+        pass(3).await;
+        for entry in entries {
+            let node = cluster.node(0).clone();
+            tokio::spawn(async move { node.submit(entry).await });
+        }
+    }
+}
+
 /// With the number of questions that were asked. Only `finder` gets the censored report.
 async fn verdict_after_a_canvass(finder: Option<usize>) -> (Verdict, usize) {
     let rules = Rules { validators: VALIDATORS, shards: 5, checkers: 5, ..Rules::default() };
@@ -49,13 +59,7 @@ async fn verdict_after_a_canvass(finder: Option<usize>) -> (Verdict, usize) {
     });
     let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK));
     let objection = report(0, Reading { finding: Finding::Invalid, ..VALID });
-    for entries in [vec![logged], vec![objection], readings.collect()] {
-        pass(3).await;
-        for entry in entries {
-            let node = cluster.node(0).clone();
-            tokio::spawn(async move { node.submit(entry).await });
-        }
-    }
+    submit_in_turn(&cluster, [vec![logged], vec![objection], readings.collect()]).await;
     pass(42).await;
     (cluster.served(0).remove(0), *questions.lock().unwrap())
 }
@@ -71,4 +75,79 @@ async fn a_voter_asks_only_32_of_the_missing_again() {
 async fn an_answer_that_only_one_voter_finds_gets_into_the_verdict() {
     let (verdict, _) = verdict_after_a_canvass(Some(3)).await;
     assert!(verdict.reports.iter().any(|report| report.validator == CENSORED));
+}
+
+/// Sits at every node. From the first canvass on, it shows all voters the next of its answers beside
+/// each new proposal. No leader hears of it, since a censor would not resign.
+#[derive(Clone)]
+struct Needler(Arc<Mutex<Needles>>);
+
+struct Needles {
+    answers: std::vec::IntoIter<Entry>,
+    view: u64,
+    leader: ValidatorId,
+    has_begun: bool,
+}
+
+impl Tap for Needler {
+    fn outbound(
+        &mut self,
+        mut to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        let needles = &mut *self.0.lock().unwrap();
+        let is_due = match &message {
+            Message::LeftOut(_) => {
+                to.retain(|&id| id != needles.leader);
+                false
+            }
+            Message::Canvass(_) => !std::mem::replace(&mut needles.has_begun, true),
+            Message::Ordering(lattice_ordering::Message::Proposal { proposal, .. })
+                if proposal.ballot().view > needles.view =>
+            {
+                (needles.view, needles.leader) = (proposal.ballot().view, proposal.leader());
+                needles.has_begun
+            }
+            _ => false,
+        };
+        let answer = is_due.then(|| needles.answers.next()).flatten();
+        let voters = (0..VALIDATORS).filter(|&id| id != needles.leader);
+        let shown = answer.map(|it| (voters.collect(), Message::LeftOut(it)));
+        shown.into_iter().chain([(to, message)]).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_who_use_up_the_refusals_for_one_block_leave_another_defended() {
+    let rules = Rules { validators: VALIDATORS, shards: 5, checkers: 5, ..Rules::default() };
+    let mut cluster = Cluster::stopped(rules);
+    let network = &cluster.committee.id().to_owned();
+    let (blocks, secret) =
+        ([BLOCK, Block { slot: 2, ..BLOCK }], |id| Secret::test_validator(0, id));
+    let report = |validator, nth: usize, reading| {
+        let report = Report { validator, block: blocks[nth].reference(), reading };
+        Entry::Report(secret(validator).sign(network, report))
+    };
+    let answers = (20..32).map(|liar| report(liar, 0, VALID)).chain([report(CENSORED, 1, VALID)]);
+    let needles = Needles {
+        answers: Vec::from_iter(answers).into_iter(),
+        view: 0,
+        leader: 0,
+        has_begun: false,
+    };
+    let needler = Needler(Arc::new(Mutex::new(needles)));
+    (0..VALIDATORS.into()).for_each(|node| cluster.start(node, Some(Box::new(needler.clone()))));
+
+    let logged =
+        blocks.map(|it| Entry::Block(Secret::test_producer(0, it.shard).sign(network, it)));
+    let invalid = Reading { finding: Finding::Invalid, ..VALID };
+    let objections = vec![report(19, 0, invalid), report(20, 1, invalid)];
+    let readings = (0..VALIDATORS).flat_map(|validator| {
+        let read = |it: Block| BlockReading { validator, block: it.reference(), reading: VALID };
+        blocks.map(|it| Entry::Reading(secret(validator).sign(network, read(it))))
+    });
+    submit_in_turn(&cluster, [logged.into(), objections, readings.collect()]).await;
+    pass(100).await;
+    let reports = Vec::from_iter(cluster.served(0).iter().map(|verdict| verdict.reports.len()));
+    assert_eq!(reports, [1 + 12, 1 + 1]);
 }
