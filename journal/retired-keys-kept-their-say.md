@@ -25,6 +25,7 @@
 - **A lane says each thing once.** After a rotation it would never have repeated its dropped votes. It now answers again under a new key (`under_new_keys_a_lane_votes_again…`).
 - **It first did so too early,** at the sight of the era's last batch. Until that was final, the outbox dropped the vote as a repeat, and a bare quorum's block waited for five minutes. Fault seed 20000012 showed it. The lane now waits for the next height (`exactly_a_quorum_casts_again…`).
 - **A restart then signed both readings with the new key,** since the journal held both. Fault seed 40000042 showed it. The outbox keeps the later one. The simulation's check, one reading for each folder and block, now holds for each key.
+- **A refused report silenced its author** for as long as its rotation waited. In fault seed 10000119 that left a block one vote short of a quorum. A leaver's plain report is now still its vote (`a_leavers_refused_report…`).
 - **Anyone can rotate,** so liars could have joined a waiting handover one by one, and put a rescue off by 64 heights each. A waiting handover now takes in no rotation (`liars_who_rotate_in_turn…`, which saw no handover in six eras without that).
 - **A vacating overtook a rotation that its thief had put off.** The thief then sat in a smaller set. The model found this, and the vacating now waits.
 

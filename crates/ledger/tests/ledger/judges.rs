@@ -337,3 +337,17 @@ fn liars_cannot_fill_the_sample_of_a_block_that_was_open_at_a_growth() {
     let rules = [net.ledger.rules_of(net.open(block)), net.ledger.rules()];
     assert_eq!(accepting_margin(rules[0]), accepting_margin(rules[1]));
 }
+
+#[test]
+fn a_leavers_refused_report_is_still_its_vote() {
+    let mut net = Net::new(4, 1, 1);
+    let first = net.submit();
+    net.log(&[report(0, first, valid(400))]);
+    propose(&mut net, 0, &[keys(0, 0)]).unwrap();
+    net.end_era();
+    let block = net.submit();
+    let vouch = report(0, block, valid(400));
+    assert_eq!(net.log_one(vouch), Refusal::Leaving.into());
+    assert!(!net.open(block).has_reported(0) && !net.ledger.wants(&vouch));
+    assert_eq!(net.read_all(&[1, 2], block, valid(400)).verdicts.len(), 1);
+}
