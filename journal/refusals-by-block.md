@@ -8,7 +8,7 @@
 
 **Fix.** Refusals are counted for each block. A good block's count falls only for proposals that give that block up, so it again takes 12 censors in a row.
 
-**Test.** `twelve_proposals_are_refused_for_each_block_and_height_whatever_comes_between`. `liars_who_use_up_the_refusals_for_one_block…` plays it on 40 whole nodes, with two disputes that end at one height.
+**Test.** `twelve_proposals_are_refused_for_each_block_and_height_whatever_comes_between`. `liars_who_use_up_the_refusals_for_one_block…` plays it on 40 whole nodes, with two disputes that end at one height. It passes with one count for all blocks too, so only the unit test guards the fix. In a trace, each proposal was refused by 31 to 39 voters, and 26 still had a refusal left for the thirteenth.
 
 **Cost.** Liars with several disputes can now stall one height for 12 terms on each. They could do so before, at one height for each.
 
