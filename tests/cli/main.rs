@@ -1,5 +1,6 @@
 //! The built command, used as its users would.
 
+mod as_root;
 mod changes;
 mod commands;
 mod continuing;

@@ -162,7 +162,7 @@ impl SigningFile {
         self.homes().map(PathBuf::as_path).flat_map(in_home).collect()
     }
 
-    /// What stays there is never made anew, and once it has been copied would accuse the record for ever.
+    /// What stays there is never made anew, so it would show nothing.
     fn clear_homes_besides(&self, sealed: &Path) {
         // Two names may lead to one folder.
         let seal_in = |home: &Path| {
@@ -296,7 +296,12 @@ impl SigningDisk for SigningFile {
     }
 
     fn has_copied_evidence(&self) -> bool {
-        self.counts(&[SEAL, STAMP]).iter().any(|count| !count.is_original)
+        // The node cannot remove one that root has left in its own folder. A later run has dealt with it.
+        let seals = self.counts(&[SEAL]).into_iter().filter(|seal| seal.is_original);
+        let last_run = seals.map(|seal| seal.saves).max().unwrap_or(0);
+        self.counts(&[SEAL, STAMP])
+            .iter()
+            .any(|count| !count.is_original && count.saves >= last_run)
     }
 
     fn known_saves(&self) -> u64 {
@@ -386,6 +391,25 @@ mod tests {
         fs::copy(record.with_added_extension(SEAL), data.join("record.seal")).unwrap();
         open().0.save(vec![2]).unwrap();
         assert_eq!(open().1, Found::Record(vec![2]));
+    }
+
+    #[test]
+    fn so_does_one_that_the_node_can_neither_replace_nor_remove() {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, data) = (folder.path().join("v.signed"), folder.path());
+        let open = || store_in(open_unlocked(record.clone(), b"").with_data_folder(data));
+        open().0.save(vec![1]).unwrap();
+        let (seal, spare) = (record.with_added_extension(SEAL), data.join("record.seal"));
+        fs::copy(&seal, data.join("kept")).unwrap();
+        let (backup, leave) =
+            (fs::read(&record).unwrap(), || fs::hard_link(data.join("kept"), &spare).unwrap());
+        leave();
+        assert_ne!(open().1, Found::Record(vec![1]));
+        open().0.save(vec![2]).unwrap();
+        leave();
+        assert_eq!(open().1, Found::Record(vec![2]));
+        fs::write(&record, backup).unwrap();
+        assert_eq!(open().1, Found::Behind(vec![1]));
     }
 
     #[test]
