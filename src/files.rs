@@ -1,14 +1,14 @@
 //! Reading and creating the files that commands are given, with errors that name them.
 
 use anyhow::{Context, anyhow};
-use lattice_protocol::text;
+use lattice_protocol::{Digest, text};
 use rustix::{
     fs::{XattrFlags, fsetxattr, getxattr},
     io::Errno,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
     path::Path,
@@ -89,6 +89,7 @@ pub fn create_json_for(
 ) -> anyhow::Result<()> {
     let create = || -> io::Result<()> {
         draft_json(model, path, mode, value)?.persist_noclobber(path)?;
+        remove_drafts(path);
         sync_folder(path)
     };
     create().with_context(|| format!("cannot create {}", path.display()))
@@ -113,13 +114,28 @@ fn draft_json(
     value: &impl Serialize,
 ) -> io::Result<NamedTempFile> {
     let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
-    let mut draft = tempfile::Builder::new().make_in(folder_of(path), open)?;
+    let mut draft =
+        tempfile::Builder::new().prefix(&draft_prefix(path)).make_in(folder_of(path), open)?;
     if let Some(model) = model {
         copy_rights(model, draft.as_file())?;
     }
     writeln!(draft, "{}", serde_json::to_string_pretty(value)?)?;
     draft.as_file().sync_all()?;
     Ok(draft)
+}
+
+fn draft_prefix(path: &Path) -> String {
+    let name = Digest::of(&[path.file_name().unwrap_or_default().as_encoded_bytes()]);
+    format!(".draft-{}-", &name.to_string()[..16])
+}
+
+/// A run that was interrupted has left one, which may hold a secret.
+fn remove_drafts(path: &Path) {
+    let (prefix, files) =
+        (draft_prefix(path), fs::read_dir(folder_of(path)).into_iter().flatten().flatten());
+    let drafts =
+        files.filter(|it| it.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+    drafts.for_each(|draft| _ = fs::remove_file(draft.path()));
 }
 
 fn copy_rights(model: &Path, file: &File) -> io::Result<()> {
@@ -136,4 +152,14 @@ fn copy_rights(model: &Path, file: &File) -> io::Result<()> {
         Err(Errno::NODATA | Errno::NOTSUP) => file.set_permissions(rights.permissions()),
         Err(other) => Err(other.into()),
     }
+}
+
+#[test]
+fn what_an_interrupted_run_has_drafted_goes_with_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let [key, other] = ["key", "other"].map(|name| folder.path().join(name));
+    let left =
+        [&key, &other].map(|it| draft_json(None, it, 0o600, &"secret").unwrap().keep().unwrap().1);
+    create_json(&key, 0o600, &"secret").unwrap();
+    assert_eq!(left.map(|draft| draft.exists()), [false, true]);
 }

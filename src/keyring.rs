@@ -7,7 +7,7 @@
 
 use crate::{files, key_files};
 use anyhow::{Context, bail, ensure};
-use lattice_protocol::{Committee, Digest, Identity, Secret, ValidatorId};
+use lattice_protocol::{Committee, Digest, HexBytes, Identity, Secret, ValidatorId};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::{
     collections::BTreeSet,
@@ -133,6 +133,13 @@ impl KeyFiles {
             self.write(&retired, &old)?;
         }
         Ok(retired)
+    }
+
+    pub fn retired_file_of(&self, signing_key: &HexBytes<32>) -> Option<PathBuf> {
+        let holds = |file: &PathBuf| {
+            key_files::read_secret(file).is_ok_and(|it| it.signing_key() == *signing_key)
+        };
+        self.neighbours(RETIRED).into_iter().find(holds)
     }
 
     /// Gives the staged key the key file's name. Returns where the old one is kept.

@@ -45,16 +45,31 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     keys.secrets()?;
     keys.check_replaceable()?;
     let _held = keys.lock()?;
-    let (validator, holder, other_networks) = args.access.run(async |network| {
+    let (validator, holder, replaced, other_networks) = args.access.run(async |network| {
         let operator = Operator::find(&args.key, &network.succession)?;
         let new = log_new_key(network, &operator, &keys).await?;
         let holder = await_key(network, &operator, &new).await?;
         // Before the key takes its name, after which a second run would make another.
         let made = Change::Keys { validator: operator.validator, identity: new.identity() };
         public_file::renew(&keys, &operator, network, &[made]);
-        Ok((operator.validator, holder, keys.other_networks(network.succession.first().id())))
+        let replaced = network
+            .succession
+            .tenures(operator.validator)
+            .into_iter()
+            .rev()
+            .nth(1)
+            .map(Holder::from);
+        Ok((
+            operator.validator,
+            holder,
+            replaced,
+            keys.other_networks(network.succession.first().id()),
+        ))
     })?;
-    let retired_file = keys.promote()?;
+    let renamed = keys.promote()?;
+    // They differ if an earlier rotation was given up with its history.
+    let retired_file =
+        replaced.and_then(|it| keys.retired_file_of(&it.signing_key)).unwrap_or(renamed);
     args.output.print(&Rotated {
         validator,
         holder,
