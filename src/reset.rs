@@ -6,8 +6,9 @@ use crate::{
     lending, signing_record,
 };
 use anyhow::{bail, ensure};
+use lattice_node::{anchor_in, check_history, has_begun_in};
 use lattice_protocol::{Committee, Secret};
-use lattice_store::{FolderDisk, SigningFile};
+use lattice_store::{FolderDisk, FolderView, SigningFile};
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -56,20 +57,31 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
+    let history = SigningFile::signer(&path)?.map(|(history, _)| history);
+    let folder = Arc::new(FolderView::open(&config.data)?);
+    // Then the folder holds only an earlier history, and the record only what `init` has begun. Emptied,
+    // it would be in doubt, and no second `init` could mend that.
+    let keeps_record = genesis.anchored_view() > 0
+        && history == Some(*genesis.history())
+        && check_history(&genesis, folder.clone()).is_ok()
+        && anchor_in(&genesis, folder.clone(), [0; 32]).is_ok_and(|it| it.is_some())
+        && !has_begun_in(folder, &genesis)?;
     let aside = lending::for_the_node((&config.data, &path), || {
         let folder = FolderDisk::open(&config.data)?;
         let aside = folder.set_history_aside(&config.data)?;
         // The record goes last: without it, an interrupted reset would leave a node that may misvote.
         // It keeps the history that it names, so that `init` can still begin a later one.
-        let history =
-            SigningFile::signer(&path)?.map_or(*genesis.history(), |(history, _)| history);
-        lattice_node::reset(Arc::new(record), &history, me)?;
+        if !keeps_record {
+            lattice_node::reset(Arc::new(record), &history.unwrap_or(*genesis.history()), me)?;
+        }
         Ok(aside)
     })?;
     let (aside, path, network) = (aside.display(), path.display(), genesis.id());
+    let record =
+        if keeps_record { "is of the continued history, and was kept" } else { "holds no vote" };
     writeln!(
         io::stdout(),
-        "This validator has forgotten the history of network {network}: {path} holds no vote.\n\
+        "This validator has forgotten the history of network {network}: {path} {record}.\n\
          Its verdicts are now in {aside}. Delete that only once other nodes serve all that you need of them.\n\
          To start afresh, run `lattice init` with a new genesis that has another --name. With this one it waits for its peers' history."
     )?;
