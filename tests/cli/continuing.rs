@@ -17,6 +17,11 @@ async fn start(homes: &mut Homes, nodes: impl IntoIterator<Item = usize> + Clone
     }
 }
 
+async fn await_a_flush(homes: &Homes, node: usize) {
+    let archived = homes.client(node).status().await.unwrap().height.next_multiple_of(64) + 16;
+    homes.until(node, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+}
+
 #[tokio::test]
 async fn a_network_that_runs_starts_or_holds_is_not_given_up() {
     let mut homes = Homes::started();
@@ -78,8 +83,7 @@ async fn a_follower_s_verdicts_do_not_make_up_for_those_that_validators_lack() {
     let mut command = Command::new(LATTICE);
     command.args(follow.split(' ')).current_dir(&homes.folder.0).stderr(Stdio::null());
     let _follower = Running(command.spawn().unwrap());
-    let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 16;
-    homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+    await_a_flush(&homes, 0).await;
     (1..4).for_each(|node| homes.kill(node));
     homes.until(0, async |api| Some(api.status().await.ok()?.node.final_age_us > 10_000_000)).await;
     // The node has yet to notice, so its own word must not count either.
@@ -139,6 +143,59 @@ async fn nodes_whose_moves_were_lost_go_on_once_the_genesis_file_has_their_addre
     homes.shell("mv next.json genesis.json");
     (0..3).for_each(|node| homes.init(node));
     start_elsewhere(&mut homes).await;
+    homes.serve(1).await;
+    homes.decide(2).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_is_set_aside_gives_back_the_verdicts_up_to_the_anchor() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    await_a_flush(&homes, 0).await;
+    homes.kill(0);
+    await_a_flush(&homes, 3).await;
+    (1..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r [12]/data 0/data/verdicts");
+    let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next.json";
+    homes.folder.says(forced, 0, "lacks    1 of them");
+    homes.shell("mv next.json genesis.json");
+    (0..3).for_each(|node| homes.init(node));
+    start(&mut homes, 0..3).await;
+    homes.decide(2).await;
+    homes.folder.says(&format!("node {}", homes.flags(3)), 3, "lattice reset");
+    homes.folder.run(&format!("reset {} --forget-history", homes.flags(3)), 0);
+    start(&mut homes, [3]).await;
+    for node in 0..4 {
+        homes.until(node, async |api| Some(api.status().await.ok()?.holds_all_verdicts())).await;
+    }
+    homes.serve(1).await;
+}
+
+#[tokio::test]
+async fn after_a_rotation_that_was_given_up_the_next_names_the_key_that_it_replaces() {
+    let homes = Homes::started();
+    homes.decide(1).await;
+    homes.shell("mv 3/v.key 3/v.key.retired-0; rm 3/v.pub");
+    homes.folder.run(&format!("keygen 3/v --address {}", homes.address(3)), 0);
+    let rotate = format!("rotate --key 3/v.key --node {}", homes.address(0));
+    homes.folder.says(&rotate, 0, "the old key, which is in 3/v.key.retired-0,");
+}
+
+/// As on a folder that forked before the anchor, which shows only once its node runs.
+#[tokio::test]
+async fn a_reset_that_comes_after_init_does_not_keep_the_new_history_from_beginning() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run("genesis --continue genesis.json --data 0/data --accept-loss --out next", 0);
+    homes.shell("mv next genesis.json");
+    (0..3).for_each(|node| homes.init(node));
+    for node in 1..3 {
+        start(&mut homes, [node]).await;
+        homes.kill(node);
+        homes.folder.run(&format!("reset {} --forget-history", homes.flags(node)), 0);
+    }
+    start(&mut homes, 0..3).await;
     homes.serve(1).await;
     homes.decide(2).await;
 }

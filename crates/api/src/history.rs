@@ -259,9 +259,20 @@ impl Proved {
     }
 
     /// `verdict` came from this history, and `handovers` from [`Self::carried`].
-    pub fn proof(&self, verdict: &Verdict, handovers: Vec<Handover>) -> Result<Proof, ErrorBody> {
-        let path = self.archive.path(verdict.sequence, self.verdict_count())?;
-        let finality = self.finality.clone().expect("a verdict is final, so a height is");
+    pub fn proof(
+        &self,
+        verdict: &Verdict,
+        mut handovers: Vec<Handover>,
+    ) -> Result<Proof, ErrorBody> {
+        let under = |finality: Finality| {
+            self.archive
+                .path(verdict.sequence, finality.header.verdict_count)
+                .map(|path| (finality, path))
+        };
+        let latest = under(self.finality.clone().expect("a verdict is final, so a height is"));
+        let vouched = || self.archive.vouchers().into_iter().rev().find_map(|it| under(it).ok());
+        let (finality, path) = latest.or_else(|error| vouched().ok_or(error))?;
+        handovers.retain(|handover| handover.era() < era_of(finality.header.view));
         Ok(Proof { finality, path, handovers })
     }
 

@@ -91,8 +91,13 @@ impl Tap for Witness {
         message: Message,
     ) -> Vec<(Vec<ValidatorId>, Message)> {
         let mut notes = self.notebook.open();
-        let asks_for_verdicts =
-            matches!(message, Message::Fetch(Fetch { item: Item::Verdicts { .. }, .. }));
+        let asks_for_verdicts = matches!(
+            message,
+            Message::Fetch(Fetch {
+                item: Item::Verdicts { .. } | Item::Leaf { .. } | Item::Remnant { .. },
+                ..
+            })
+        );
         if notes.blown.is_some() || (notes.is_fetching_slow && asks_for_verdicts) {
             return Vec::new();
         }

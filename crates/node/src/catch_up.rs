@@ -6,13 +6,14 @@ mod downloads;
 mod flow;
 mod history;
 mod item;
-mod repair;
+mod salvage;
 mod transfer;
 mod uploads;
 
 pub use history::History;
 #[cfg(test)]
 pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
+pub use salvage::Salvage;
 pub use uploads::Uploads;
 
 use crate::{
@@ -24,9 +25,11 @@ use bytes::Bytes;
 use downloads::Downloads;
 use item::REPLAYED_HEIGHTS;
 use lattice_ordering::{Batch, CertifiedBallot};
-use lattice_protocol::{Checkpoint, Digest, Header, Seats, Signers, ValidatorId, merkle::Frontier};
-use lattice_store::{Archive, Lack, Page};
-use repair::Repair;
+use lattice_protocol::{
+    Checkpoint, Digest, Header, Seats, Signers, ValidatorId, Verdict,
+    merkle::{Frontier, Subtree},
+};
+use lattice_store::{Lack, Page, ProvedLeaf};
 use tokio::time::Instant;
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
@@ -46,9 +49,34 @@ pub struct Anchor {
     linked: u64,
     /// A tree that is proved to begin the header's.
     pub continues: Frontier,
+    /// The hashes that prove its verdicts in the header's tree.
+    pub onward: Vec<(Subtree, Digest)>,
     /// The node may have signed for so many verdicts. It has promised to keep those (P2), so it
     /// fetches them before it drops the batches that they follow from.
     owed: u64,
+    /// What those batches gave, in case no peer has them.
+    foreseen: Vec<Verdict>,
+}
+
+impl Anchor {
+    fn continue_with(&mut self, before: Frontier, verdicts: Vec<Verdict>) -> Arrival {
+        self.continues = before.clone();
+        verdicts.iter().for_each(|it| self.continues.push(it.leaf(), |_, _| {}));
+        Arrival::Continuation(before, verdicts)
+    }
+
+    /// In place of a verdict that no peer has.
+    fn take_leaf(&mut self, proved: &ProvedLeaf, sequence: u64) -> Option<Arrival> {
+        let before;
+        (before, self.onward) =
+            proved.check(sequence, self.header.verdict_count, self.header.verdict_root)?;
+        let own = self.foreseen.iter().find(|it| it.leaf() == proved.leaf).cloned();
+        // Its batches do not lead to that verdict, so nothing is lost with them.
+        if own.is_none() && self.foreseen.first().is_none_or(|first| first.sequence <= sequence) {
+            self.owed = 0;
+        }
+        Some(self.continue_with(before, Vec::from_iter(own)))
+    }
 }
 
 /// Something whole and checked.
@@ -57,8 +85,8 @@ pub enum Arrival {
     Batches(Vec<Batch>),
     /// See [`History::take_pages`].
     History,
-    /// The first verdicts that the node lacks. They end [`Anchor::continues`].
-    Continuation(Page),
+    /// The first verdicts that the node lacks, after the tree before them. They end [`Anchor::continues`].
+    Continuation(Frontier, Vec<Verdict>),
     /// The anchor's.
     Snapshot(Bytes),
     Repair(Page),
@@ -73,17 +101,32 @@ pub struct CatchUp {
     anchor: Option<Anchor>,
     /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
     continuation: Option<Item>,
+    /// The hash of the first, once no peer has given it.
+    leaf: Option<Item>,
     history: History,
-    repair: Option<Repair>,
+    repair: Option<Lack>,
+    salvage: Salvage,
     /// The batch of a finalization that may be a rival's.
     suspect: Option<Item>,
 }
 
 impl CatchUp {
     pub fn new(me: ValidatorId, seats: &Seats, seed: [u8; 32], now: Instant) -> Self {
-        let (goal, batches, anchor, continuation, history, repair, suspect) = <_>::default();
+        let (goal, batches, anchor, continuation, leaf, history, repair, salvage, suspect) =
+            <_>::default();
         let downloads = Downloads::new(me, seats, seed, now);
-        Self { downloads, goal, batches, anchor, continuation, history, repair, suspect }
+        Self {
+            downloads,
+            goal,
+            batches,
+            anchor,
+            continuation,
+            leaf,
+            history,
+            repair,
+            salvage,
+            suspect,
+        }
     }
 
     pub fn set_seats(&mut self, seats: &Seats) {
@@ -97,6 +140,11 @@ impl CatchUp {
 
     pub fn is_at_a_loss(&self, now: Instant) -> bool {
         self.downloads.is_at_a_loss(now)
+    }
+
+    /// Silence alone may be a full line.
+    pub fn do_peers_lack_it_too(&self, now: Instant) -> bool {
+        self.downloads.was_refused_lately(now) || self.downloads.others().next().is_none()
     }
 
     pub fn does_history_fill_a_thin_line(&self, now: Instant) -> bool {
@@ -130,7 +178,7 @@ impl CatchUp {
 
     /// Gives up the history that it was following.
     pub fn abandon(&mut self) {
-        (self.goal, self.batches, self.anchor, self.continuation) = <_>::default();
+        (self.goal, self.batches, self.anchor, self.continuation, self.leaf) = <_>::default();
     }
 
     /// `gap` is on the way to the goal, if there is one.
@@ -179,27 +227,32 @@ impl CatchUp {
             }
         };
         if is_better {
-            let (proof, continues) = (goal.clone(), Frontier::default());
+            let (proof, (continues, onward)) = (goal.clone(), <_>::default());
             let is_rooted =
                 |at: &&Batch| matches!(chain.lineage(at.header.digest()), Lineage::Whole(_));
             let counts =
                 chain.batches_since_snapshot().filter(is_rooted).map(|at| at.header.verdict_count);
             let owed = counts.chain(self.anchor.as_ref().map(|old| old.owed)).max().unwrap_or(0);
-            self.anchor = Some(Anchor { header, proof, linked: header.height, continues, owed });
+            let (linked, foreseen) = (header.height, chain.unsettled_verdicts().cloned().collect());
+            self.anchor = Some(Anchor { header, proof, linked, continues, onward, owed, foreseen });
             // They are older than the snapshot, and would hold it up.
             self.batches = None;
         }
     }
 
     fn plan_snapshot(&mut self, held: u64, now: Instant) {
-        self.continuation = None;
+        (self.continuation, self.leaf) = (None, None);
         let Some(Anchor { header, continues, owed, .. }) = &self.anchor else { return };
         let (size, mut item) = (header.verdict_count, Item::Snapshot { digest: header.snapshot });
         if held < size && (held != continues.size() || held < *owed) {
             let to = (*owed).clamp(held + 1, size);
             item = *self.continuation.insert(Item::Verdicts { from: held, to, size });
+            let is_lost = self.downloads.was_asked_of_all(&item, now);
+            self.leaf = is_lost.then_some(Item::Leaf { sequence: held, size });
         }
-        self.downloads.want(item, self.downloads.fastest_source(), now);
+        for item in [item].into_iter().chain(self.leaf) {
+            self.downloads.want(item, self.downloads.fastest_source(), now);
+        }
     }
 
     /// `hole` is the archive's newest.
@@ -211,11 +264,24 @@ impl CatchUp {
         }
     }
 
-    pub fn plan_repair(&mut self, lack: Option<Lack>, archive: &Archive, now: Instant) {
-        self.repair = lack.map(|lack| Repair::of(lack, self.repair.take()));
-        if let Some(repair) = &mut self.repair {
-            repair.plan(archive, &mut self.downloads, now);
+    pub fn plan_repair(&mut self, lack: Option<Lack>, now: Instant) {
+        // Peers that are a moment behind lack a newer tree, so the first request stands.
+        self.repair = lack.map(|lack| {
+            self.repair
+                .take()
+                .filter(|it| it.sequences.start == lack.sequences.start)
+                .unwrap_or(lack)
+        });
+        if let Some(item) = self.repair_item() {
+            self.downloads.want(item, self.downloads.fastest_source(), now);
         }
+        let is_stuck = self.anchor.is_none() && self.downloads.is_refused_verdicts(now);
+        self.salvage.plan(is_stuck, &mut self.downloads, now);
+    }
+
+    fn repair_item(&self) -> Option<Item> {
+        let Lack { sequences, tree_size, .. } = self.repair.as_ref()?;
+        Some(Item::Verdicts { from: sequences.start, to: sequences.end, size: *tree_size })
     }
 
     /// Fetches one batch, if peers have it.
@@ -236,31 +302,38 @@ impl CatchUp {
     pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
-        let singles = [self.batches, self.continuation, snapshot, self.suspect];
-        let is_repair = |item: &Item| self.repair.iter().any(|repair| repair.wants(item));
-        self.downloads.retain(|item| {
-            singles.contains(&Some(*item)) || self.history.wants(item) || is_repair(item)
-        });
+        let (repair, remnant) = (self.repair_item(), self.salvage.item());
+        let singles =
+            [self.batches, self.continuation, self.leaf, snapshot, self.suspect, repair, remnant];
+        self.downloads.retain(|item| singles.contains(&Some(*item)) || self.history.wants(item));
         self.downloads.requests(signers, now)
     }
 
     pub fn receive(&mut self, from: Peer, answer: Fetched, now: Instant) -> Option<Arrival> {
         let (item, bytes) = self.downloads.receive(from, answer, now)?;
+        let is_repair = self.repair_item() == Some(item);
         let arrival = match (item, &self.repair) {
             (Item::Batches { newest, .. }, _) => {
                 item::check_batches(&bytes, newest).map(Arrival::Batches)
             }
-            (_, Some(repair)) if repair.wants(&item) => {
-                repair.check(&item, &bytes).map(Arrival::Repair)
+            (Item::Verdicts { from, to, size }, Some(lack)) if is_repair => {
+                item::check_page(&bytes, from, to, size, lack.root).map(Arrival::Repair)
             }
             (Item::Verdicts { from, to, size }, _) if self.continuation == Some(item) => {
                 let anchor = self.anchor.as_mut()?;
                 let page = item::check_page(&bytes, from, to, size, anchor.header.verdict_root);
                 page.map(|page| {
-                    anchor.continues = page.before.clone();
-                    page.verdicts.iter().for_each(|it| anchor.continues.push(it.leaf(), |_, _| {}));
-                    Arrival::Continuation(page)
+                    anchor.onward = page.hashes_onward(size);
+                    anchor.continue_with(page.before, page.verdicts)
                 })
+            }
+            (Item::Leaf { sequence, .. }, _) => {
+                let anchor = self.anchor.as_mut()?;
+                postcard::from_bytes(&bytes).ok().and_then(|it| anchor.take_leaf(&it, sequence))
+            }
+            (Item::Remnant { .. }, _) => {
+                self.salvage.add(&bytes);
+                return None;
             }
             (Item::Verdicts { .. }, _) => {
                 self.history.add(item, &bytes).then_some(Arrival::History)
@@ -273,13 +346,18 @@ impl CatchUp {
             self.batches.take_if(|wanted| *wanted == item);
             self.continuation.take_if(|wanted| *wanted == item);
             self.suspect.take_if(|wanted| *wanted == item);
-            self.repair.take_if(|repair| repair.wants(&item));
+            self.leaf.take_if(|wanted| *wanted == item);
+            self.repair.take_if(|_| is_repair);
         }
         arrival
     }
 
     pub fn history(&mut self) -> &mut History {
         &mut self.history
+    }
+
+    pub fn salvage(&mut self) -> &mut Salvage {
+        &mut self.salvage
     }
 }
 

@@ -50,6 +50,17 @@ pub enum Item {
     Snapshot {
         digest: Digest,
     },
+    /// The hash of a verdict, proved in the tree of the first `size`.
+    Leaf {
+        sequence: u64,
+        size: u64,
+    },
+    /// Any run of the verdicts `from..to`, proved in any tree of up to `size`.
+    Remnant {
+        from: u64,
+        to: u64,
+        size: u64,
+    },
 }
 
 /// Asks for pieces of an item. Those past its end are not answered.

@@ -56,9 +56,9 @@ pub const LONGEST_FOR_LANE: Duration = secs(1);
 
 // Asking how far the log has got.
 
-/// Between questions to one peer. Any client can make a node ask.
+/// Between copies of one question to a peer that is silent.
 pub const QUESTIONS_APART: Duration = ticks(3);
-/// The same for each validator, so that a large network's questions cost no more a second.
+/// Any client can make a node ask, so each peer that is asked uses this much of its time for questions.
 pub const QUESTIONS_APART_EACH: Duration = ms(2);
 
 // Eras and seats.
@@ -118,6 +118,10 @@ pub const LONGEST_EXPECTED_SYNC: Duration = secs(5);
 pub const LONGEST_REST: Duration = secs(40);
 /// Each reads a little, so that finding damage does not hold up votes.
 pub const SCRUBS_APART: Duration = secs(1);
+/// Peers refuse old verdicts for a moment when they are fetching them too.
+pub const SALVAGE_AFTER: Duration = secs(5);
+/// After a search that all peers had to make in vain. Each is asked by all that lack the same.
+pub const SALVAGE_REST_PER_PEER: Duration = ms(100);
 /// A journal's restart takes a sync. Nodes with slower ones restart together: where the
 /// quorum needs them all, they would otherwise hold up one height after another.
 pub const STAGGERED_SYNC: Duration = ms(50);

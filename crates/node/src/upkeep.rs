@@ -5,9 +5,10 @@
 
 use crate::{
     NodeError,
-    catch_up::History,
+    catch_up::{History, Salvage},
     timers::{LONGEST_REST, SCRUBS_APART},
 };
+use lattice_protocol::Finality;
 use lattice_store::{Archive, Lack, Page, StoreError, StoredSuccession};
 use std::time::Duration;
 use tokio::{
@@ -26,6 +27,7 @@ enum Job {
     Repair {
         restores: bool,
     },
+    Salvage,
 }
 
 /// A write that is under way in the background.
@@ -45,6 +47,9 @@ pub struct Upkeep {
     /// What the last repair needs from peers, until they have sent it.
     lack: Option<Lack>,
     supplied: Option<Page>,
+    /// The outcome of the last step of salvage, until that is told.
+    salvaged: Option<Option<Lack>>,
+    salvage_due: Instant,
     write: Option<Write>,
 }
 
@@ -59,6 +64,8 @@ impl Upkeep {
             repair_due: now,
             lack: None,
             supplied: None,
+            salvaged: None,
+            salvage_due: now,
             write: None,
         }
     }
@@ -95,6 +102,7 @@ impl Upkeep {
                 self.repair_due = ended + rest(restores.into());
                 self.lack = lack.filter(|_| self.supplied.is_none());
             }
+            Job::Salvage => (self.salvaged, self.salvage_due) = (Some(lack), ended + rest(1)),
         }
         self.write = None;
         Ok(())
@@ -130,6 +138,24 @@ impl Upkeep {
         }
         self.fill(archive, history, now);
         self.repair(archive, now);
+    }
+
+    /// Begins its next step. `judge` makes the test of an old certificate.
+    pub fn salvage<F: Fn(&Finality) -> bool + Send + 'static>(
+        &mut self,
+        archive: &Archive,
+        salvage: &mut Salvage,
+        judge: impl FnOnce() -> F,
+        now: Instant,
+    ) {
+        self.salvaged.take().into_iter().for_each(|lack| salvage.note(lack));
+        if now >= self.salvage_due
+            && !self.is_writing()
+            && let Some(step) = salvage.take_step(now)
+        {
+            let is_final = judge();
+            self.begin(archive, Job::Salvage, now, |archive| step.run(archive, is_final));
+        }
     }
 
     fn repair(&mut self, archive: &Archive, now: Instant) {

@@ -3,20 +3,22 @@
 
 mod damage;
 mod flushed;
-mod footing;
 mod holes;
 mod index;
 mod packing;
 mod proved_page;
+mod remnant;
 mod repair;
+mod salvage;
 mod scrub;
+mod spare;
 mod tree;
 mod verdicts;
 
 pub use flushed::Latest;
-pub use footing::Footing;
 pub use holes::Page;
-pub use proved_page::ProvedPage;
+pub use proved_page::{ProvedLeaf, ProvedPage};
+pub use remnant::Remnant;
 pub use repair::Lack;
 
 use crate::{DataFile, Disk, Note, Space, StoreError};
@@ -115,7 +117,14 @@ impl Archive {
     /// Puts back verdicts that follow `before`, and are proved to be in the tree of a [`Lack`].
     pub fn restore(&self, before: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
-        self.0.flushed.restore(before, verdicts)
+        self.0.flushed.restore(before, verdicts).map(drop)
+    }
+
+    /// Before [`Self::skip_to`]: hashes of that tree which prove the verdicts so far. Else those would
+    /// have no proofs until the next is fetched, which may be lost.
+    pub fn keep_hashes(&self, hashes: &[(Subtree, Digest)]) {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.checkpoint.lock().spare.extend(hashes.iter().copied());
     }
 
     /// Goes on from `tree`, which the caller knows to continue this one. The verdicts between are

@@ -1,7 +1,7 @@
 //! The few file operations that the store needs, so that a simulation can stand in for them.
 
 use crate::Owner;
-use std::{fmt, io};
+use std::{fmt, io, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DataFile {
@@ -73,6 +73,10 @@ pub trait Disk: fmt::Debug + Send + Sync {
     /// Whom the folder's label named when it was opened.
     fn label(&self) -> Option<Owner> {
         None
+    }
+    /// The histories of this network that `reset` has set aside here, to be read only. The latest is first.
+    fn set_aside(&self) -> Vec<Arc<dyn Disk>> {
+        Vec::new()
     }
     /// Of the file system that holds the files, if one does.
     fn space(&self) -> Option<Space> {

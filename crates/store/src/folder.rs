@@ -15,12 +15,14 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 const LOCK: &str = "lock";
 
 #[derive(Debug)]
 pub struct FolderDisk {
+    path: PathBuf,
     files: Vec<File>,
     label: Option<Owner>,
     record: Option<PathBuf>,
@@ -53,7 +55,8 @@ impl FolderDisk {
         for folder in [path, &path.join("..")] {
             sync_names(folder).map_err(unusable)?;
         }
-        Ok(Self { files, label: FolderLabel::read(path).owner(), record: None, _lock: lock })
+        let label = FolderLabel::read(path).owner();
+        Ok(Self { path: path.into(), files, label, record: None, _lock: lock })
     }
 
     /// Names the node's signing record, whose volume is then measured too.
@@ -104,6 +107,10 @@ impl Disk for FolderDisk {
 
     fn label(&self) -> Option<Owner> {
         self.label
+    }
+
+    fn set_aside(&self) -> Vec<Arc<dyn Disk>> {
+        aside::views_in(&self.path)
     }
 
     fn space(&self) -> Option<Space> {

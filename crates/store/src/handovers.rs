@@ -10,7 +10,8 @@ pub(crate) use shelf::{begins_with_handover, begins_with_handover_of};
 
 use crate::{Disk, SigningDisk, StoreError};
 use lattice_protocol::{
-    Change, Committee, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
+    Change, Committee, Finality, Handover, HexBytes, ProofError, Rules, Seating, ValidatorId,
+    era_of,
 };
 use serde::{Deserialize, Serialize};
 use shelf::{Shelf, rekeyed_by};
@@ -212,6 +213,17 @@ impl StoredSuccession {
                 None => self.shelf.handover(era),
             }
         })
+    }
+
+    /// Whether a quorum of its era has signed this. For a past era that reads all earlier handovers.
+    pub fn is_final(&self, finality: &Finality) -> bool {
+        let era = era_of(finality.header.view);
+        let mut committee =
+            if era >= self.current.era() { &self.current } else { self.first() }.clone();
+        let follow =
+            |it: Result<_, _>| it.is_ok_and(|it| Committee::follow(&mut committee, &it).is_ok());
+        let is_reached = era >= self.current.era() || self.handovers(0..era).all(follow);
+        is_reached && finality.verify(&committee).is_ok()
     }
 
     /// The latest `most` handovers that changed a seat's keys or vacated it, oldest first.

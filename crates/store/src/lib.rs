@@ -15,7 +15,7 @@ mod page;
 mod sealed;
 mod signing;
 
-pub use archive::{Archive, Footing, Lack, Latest, Page, ProvedPage};
+pub use archive::{Archive, Lack, Latest, Page, ProvedLeaf, ProvedPage, Remnant};
 pub use disk::{DataFile, Disk, Space};
 pub use error::StoreError;
 pub use folder::{FolderDisk, FolderView, Ownership, label_folder};

@@ -114,6 +114,8 @@ pub struct Downloads {
     distrusted: BTreeSet<Peer>,
     /// For a first answer from any peer.
     patience: Duration,
+    /// When a peer last said that it lacks something.
+    refused_at: Option<Instant>,
 }
 
 impl Downloads {
@@ -133,6 +135,7 @@ impl Downloads {
             recruiting: None,
             distrusted,
             patience: FETCH_RETRY.first,
+            refused_at: None,
         }
     }
 
@@ -169,7 +172,7 @@ impl Downloads {
         self.leavers = leavers.collect();
     }
 
-    fn others(&self) -> impl Iterator<Item = Peer> {
+    pub fn others(&self) -> impl Iterator<Item = Peer> {
         let seats = self.seats.ids().filter(|&seat| seat != self.me).map(Peer::Seat);
         seats.chain(self.leavers.iter().copied())
     }
@@ -177,6 +180,16 @@ impl Downloads {
     /// Whether something that it wants seems to be gone.
     pub fn is_at_a_loss(&self, now: Instant) -> bool {
         self.downloads.iter().any(|download| self.seems_gone(&download.item, now))
+    }
+
+    /// The same of verdicts that it wants in order.
+    pub fn is_refused_verdicts(&self, now: Instant) -> bool {
+        let mut items = self.downloads.iter().map(|download| &download.item);
+        items.any(|item| matches!(item, Item::Verdicts { .. }) && self.seems_gone(item, now))
+    }
+
+    pub fn was_refused_lately(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now - at < SOURCE_KEPT_FOR)
     }
 
     pub fn fastest_source(&self) -> Option<Peer> {
@@ -374,6 +387,7 @@ impl Downloads {
         let Some(piece) = answer.piece else {
             download.transfers.remove(position);
             download.refusals += 1;
+            self.refused_at = Some(now);
             if download.tries <= SINGLE_TRIES {
                 download.next_try = now;
             }

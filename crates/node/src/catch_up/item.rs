@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, Finality, Genesis};
 use lattice_store::{Archive, Page, ProvedPage};
 use serde::Serialize;
 
@@ -46,7 +46,27 @@ impl Item {
                 .snapshots()
                 .find(|snapshot| snapshot.batch.header.snapshot == digest)
                 .map(|snapshot| snapshot.bytes.clone()),
+            Self::Leaf { sequence, size } => {
+                Some(encoded(&archive.proved_leaf(sequence, size).ok()?))
+            }
+            Self::Remnant { .. } => None,
         }
+    }
+
+    /// The same for a remnant. `finality` is the node's latest.
+    pub(crate) fn encode_remnant(
+        &self,
+        archive: &Archive,
+        finality: impl FnOnce() -> Option<Finality>,
+        genesis: &Genesis,
+    ) -> Option<Bytes> {
+        let Self::Remnant { from, to, size } = *self else { return None };
+        let sequences = from..to.min(from.saturating_add(MAX_PAGE_VERDICTS));
+        // A folder that was given up has this history's verdicts only up to some anchor.
+        let kept = genesis.anchors.iter().flat_map(|it| [&it.header, it.last_header()]);
+        let shared = kept.map(|it| it.verdict_count).filter(|&it| it > from).fold(size, u64::min);
+        let own = archive.remnant(sequences.clone(), size, finality(), PAGE_BYTES);
+        Some(encoded(&own.or_else(|| archive.remnant_set_aside(sequences, shared, PAGE_BYTES))?))
     }
 }
 

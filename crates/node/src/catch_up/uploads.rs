@@ -1,6 +1,6 @@
 //! Answers peers' requests for pieces.
 
-use super::item::{MAX_ASKED_PIECES, MAX_SNAPSHOT_BYTES, PIECE_BYTES};
+use super::item::{MAX_ASKED_PIECES, MAX_SNAPSHOT_BYTES, PAGE_BYTES, PIECE_BYTES};
 use crate::{Fetch, Fetched, Item, Piece, budget::Budget, peer::Peer, timers::UPLOAD_KEPT_FOR};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -45,6 +45,10 @@ impl Uploads {
         let answer = |piece| Fetched { transfer, stamp, piece };
         let Some(bytes) = bytes else {
             self.sending.spend(from, 1);
+            // It takes a search to know that there is none.
+            if matches!(item, Item::Remnant { .. }) {
+                self.encoding.spend(from, PAGE_BYTES / PIECE_BYTES);
+            }
             return vec![answer(None)];
         };
         let count = bytes.len().div_ceil(PIECE_BYTES) as u16;

@@ -13,7 +13,7 @@ use crate::{NodeError, Settled, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
-use lattice_protocol::{Checkpoint, Digest, Header, SnapshotParts, Work, WorkProof};
+use lattice_protocol::{Checkpoint, Digest, Header, SnapshotParts, Verdict, Work, WorkProof};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -214,6 +214,11 @@ impl Chain {
 
     pub fn state(&self, digest: &Digest) -> Option<&Arc<State>> {
         self.states.iter().chain([&self.settled]).find(|state| state.digest == *digest)
+    }
+
+    /// Those of the batches that are executed and not settled, as far as their states are at hand.
+    pub fn unsettled_verdicts(&self) -> impl Iterator<Item = &Verdict> {
+        self.states.iter().flat_map(|state| &state.effects.verdicts)
     }
 
     pub fn insert(&mut self, state: State) -> Arc<State> {

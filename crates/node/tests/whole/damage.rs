@@ -85,66 +85,6 @@ async fn a_folder_alone_keeps_what_its_node_has_just_served_through_a_power_cut(
     assert!(served >= 40, "{served}");
 }
 
-/// Node 0 starts on a backup, after all have lost so many tenths of what the backup has of these files.
-/// Returns how many verdicts the backup has, too.
-async fn restored_from_a_backup(files: &[DataFile], tenths: u64, rounds: u32) -> (Cluster, u64) {
-    let mut cluster = Cluster::started(4);
-    cluster.produce(rounds).await;
-    pass(50).await;
-    let (backup, count) = (cluster.machines[0].disk.copy(), cluster.node(0).archive().len());
-    cluster.produce(5).await;
-    pass(50).await;
-    (0..4).for_each(|node| cluster.kill(node));
-    for (machine, &file) in
-        cluster.machines.iter().flat_map(|it| [it].into_iter().cycle().zip(files))
-    {
-        let lost = (backup.len(file).unwrap() * tenths / 10).min(machine.disk.len(file).unwrap());
-        machine.disk.write_at(file, 0, &vec![0; lost as usize]).unwrap();
-    }
-    cluster.machines[0].disk = backup.into();
-    (0..4).for_each(|node| cluster.start(node, None));
-    pass(90).await;
-    (cluster, count)
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backup_gives_back_verdicts_whose_hashes_all_others_have_lost_too() {
-    for (tenths, rounds) in [(9, 5), (10, 7)] {
-        let files = [DataFile::Verdicts, DataFile::Tree];
-        let (cluster, count) = restored_from_a_backup(&files, tenths, rounds).await;
-        for node in 0..4 {
-            assert!(cluster.node(node).is_ready(), "node {node}, after {rounds} rounds");
-            assert!(cluster.served(node).len() as u64 > count);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backup_gives_back_what_it_has_though_later_verdicts_are_lost_everywhere() {
-    let (cluster, count) = restored_from_a_backup(&[DataFile::Verdicts], 100, 7).await;
-    for node in 1..4 {
-        assert!((0..count).all(|sequence| cluster.node(node).archive().get(sequence).is_ok()));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays behind")]
-async fn known_issue_a_backup_s_node_catches_up_though_its_next_verdict_is_lost_everywhere() {
-    let (cluster, _) = restored_from_a_backup(&[DataFile::Verdicts], 100, 2).await;
-    assert!(cluster.node(0).is_ready(), "it stays behind");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "of the backup's verdicts")]
-async fn known_issue_a_short_backup_gives_back_what_it_has_though_all_hashes_are_lost_too() {
-    let files = [DataFile::Verdicts, DataFile::Tree];
-    let (cluster, count) = restored_from_a_backup(&files, 100, 7).await;
-    for node in 1..4 {
-        let lacked = (0..count).filter(|&it| cluster.node(node).archive().get(it).is_err()).count();
-        assert!(lacked == 0, "node {node} lacks {lacked} of the backup's verdicts, of {count}");
-    }
-}
-
 /// Sends out the folder as it is at each finalize vote, with that vote's header.
 struct AtFinalizeVotes(Arc<MemoryDisk>, mpsc::Sender<(Digest, MemoryDisk)>);
 

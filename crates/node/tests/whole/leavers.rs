@@ -15,7 +15,11 @@ impl Tap for FetchesNoVerdicts {
         message: Message,
     ) -> Vec<(Vec<ValidatorId>, Message)> {
         match &message {
-            Message::Fetch(fetch) if matches!(fetch.item, Item::Verdicts { .. }) => Vec::new(),
+            Message::Fetch(fetch)
+                if matches!(fetch.item, Item::Verdicts { .. } | Item::Remnant { .. }) =>
+            {
+                Vec::new()
+            }
             _ => vec![(to, message)],
         }
     }
@@ -24,7 +28,10 @@ impl Tap for FetchesNoVerdicts {
 impl Cluster {
     /// Returns the leaver, which still runs. The newcomer has yet to be started.
     async fn give_seat_three_away(&mut self) -> Machine {
-        let (secret, address) = (Secret::test_newcomer(0, 0), "new:1");
+        self.give_seat_three_to(Secret::test_newcomer(0, 0), "new:1").await
+    }
+
+    async fn give_seat_three_to(&mut self, secret: Secret, address: &str) -> Machine {
         let seat =
             Change::Seat { validator: 3, identity: secret.identity(), address: address.into() };
         self.pass_motion(vec![seat]).await;
@@ -48,8 +55,14 @@ impl Cluster {
     async fn strand_the_history(&mut self) -> Machine {
         self.produce(6).await;
         let mut leaver = self.give_seat_three_away().await;
+        self.stop_and_wipe_the_seats(&mut leaver).await;
+        assert!((0..4).all(|node| self.node(node).archive().missing() == 12));
+        leaver
+    }
+
+    async fn stop_and_wipe_the_seats(&mut self, leaver: &mut Machine) {
         pass(1).await;
-        self.as_seat_three(&mut leaver, |it| it.kill(3));
+        self.as_seat_three(leaver, |it| it.kill(3));
         self.start(3, Some(Box::new(FetchesNoVerdicts)));
         for node in 0..3 {
             pass(40).await;
@@ -60,8 +73,6 @@ impl Cluster {
         pass(40).await;
         self.restart_all().await;
         pass(40).await;
-        assert!((0..4).all(|node| self.node(node).archive().missing() == 12));
-        leaver
     }
 
     async fn assert_all_get_the_history_of(&mut self, leaver: &mut Machine) {
@@ -177,4 +188,24 @@ async fn validators_that_vote_and_lack_its_verdicts_do_not_release_a_leaver() {
         assert!(cluster.departure(&mut leaver).holders <= whole as u64);
     }
     assert!(cluster.departure(&mut leaver).is_safe());
+}
+
+#[tokio::test(start_paused = true)]
+async fn verdicts_that_are_split_over_two_generations_of_leavers_come_back_from_each_alone() {
+    for order in [[0, 1], [1, 0]] {
+        let mut cluster = Cluster::started(2);
+        let first = cluster.strand_the_history().await;
+        cluster.produce(5).await;
+        let mut second = cluster.give_seat_three_to(Secret::test_newcomer(0, 1), "newer:1").await;
+        cluster.stop_and_wipe_the_seats(&mut second).await;
+        let (mut leavers, mut missing) = ([(first, 12), (second, 10)], 22);
+        for (leaver, count) in leavers.get_disjoint_mut(order).unwrap() {
+            assert_eq!(cluster.node(0).archive().missing(), missing);
+            cluster.as_seat_three(leaver, |it| it.start(3, None));
+            pass(60).await;
+            cluster.as_seat_three(leaver, |it| it.kill(3));
+            missing -= *count;
+        }
+        assert!((0..4).all(|node| cluster.served(node).len() == 22));
+    }
 }

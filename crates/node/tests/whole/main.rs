@@ -6,6 +6,7 @@ mod damage;
 mod door;
 mod eras;
 mod leavers;
+mod lost_verdicts;
 mod piles;
 mod snapshots;
 mod spares;

@@ -123,7 +123,9 @@ impl Flushed {
         self.tree.cut(before)?;
         let listings = self.write_rows(rows.iter().map(|row| &**row), &mut checkpoint.end)?;
         checkpoint.note_indexed(before..frontier.size());
-        Ok((listings, Checkpoint { frontier, ..checkpoint }))
+        let earlier = std::mem::replace(&mut checkpoint.frontier, frontier);
+        checkpoint.keep_spare(earlier.subtrees(), &self.tree);
+        Ok((listings, checkpoint))
     }
 
     /// Syncs consecutive rows past `end`, which it moves on. They count once they are committed.
@@ -178,7 +180,8 @@ impl Flushed {
 
     pub fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
         let listed = || Ok(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)]);
-        self.hash_in_hole(subtree).unwrap_or_else(listed)
+        let stored = self.hash_in_hole(subtree).unwrap_or_else(listed);
+        stored.or_else(|error| self.spare_hash(subtree).ok_or(error))
     }
 
     /// A verdict that matches its leaf, and the size of its encoding.

@@ -23,6 +23,17 @@ pub struct Page {
     pub path: Vec<Digest>,
 }
 
+impl Page {
+    /// What its path reveals of the tree of `size` in which it is proved.
+    pub fn hashes_onward(&self, size: u64) -> Vec<(Subtree, Digest)> {
+        let on_path = |last: &Verdict| {
+            let index = self.before.size() + self.verdicts.len() as u64 - 1;
+            merkle::subtrees_on(&self.path, last.leaf(), index, size)
+        };
+        self.verdicts.last().map(on_path).unwrap_or_default()
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hole {
     start: u64,
@@ -41,9 +52,12 @@ impl Hole {
         Lack { sequences: self.sequences(), tree_size: self.end.size(), root: self.end.root() }
     }
 
+    fn hashes(&self) -> impl Iterator<Item = (Subtree, Digest)> {
+        self.end.subtrees().chain(self.path.iter().copied())
+    }
+
     fn hash(&self, wanted: Subtree) -> Option<Digest> {
-        let mut known = self.end.subtrees().chain(self.path.iter().copied());
-        known.find(|(subtree, _)| *subtree == wanted).map(|(_, hash)| hash)
+        self.hashes().find(|(subtree, _)| *subtree == wanted).map(|(_, hash)| hash)
     }
 }
 
@@ -95,6 +109,29 @@ impl Flushed {
         checkpoint.holes.push(Hole { start, end: tree.clone(), path: Vec::new() });
         checkpoint.frontier = tree.clone();
         checkpoint.note_indexed(start..tree.size());
+        self.commit(&listings, checkpoint)
+    }
+
+    /// Adds skipped verdicts from anywhere, which may split a hole in two.
+    pub(super) fn fill_within(
+        &self,
+        before: Frontier,
+        verdicts: &[Verdict],
+    ) -> Result<(), StoreError> {
+        let (mut checkpoint, mut tree) = (self.checkpoint.lock().clone(), before.clone());
+        let rows = Vec::from_iter(verdicts.iter().map(|verdict| Row::new(verdict, &mut tree)));
+        let nth = checkpoint.holes.partition_point(|hole| hole.end.size() <= before.size());
+        let hole = checkpoint.holes[nth].clone();
+        let parts = [
+            Hole { start: hole.start, end: before, path: Vec::new() },
+            Hole { start: tree.size(), end: hole.end.clone(), path: Vec::new() },
+        ];
+        checkpoint.holes.splice(nth..=nth, parts);
+        // Holes can adjoin.
+        checkpoint.holes[nth + 1..].iter_mut().for_each(|it| it.start = it.start.max(tree.size()));
+        checkpoint.holes.retain(|hole| !hole.sequences().is_empty());
+        let listings = self.write_rows(rows.iter(), &mut checkpoint.end)?;
+        checkpoint.keep_spare(hole.hashes(), &self.tree);
         self.commit(&listings, checkpoint)
     }
 

@@ -6,10 +6,13 @@ use super::{
     tree::{Listing, ShardSlot},
 };
 use crate::{DataFile, Disk, StoreError, database::Database};
-use lattice_protocol::merkle::Frontier;
+use lattice_protocol::{
+    Digest, Finality,
+    merkle::{Frontier, Subtree},
+};
 use redb::{ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 const FILE: DataFile = DataFile::Index;
 const SLOTS: TableDefinition<ShardSlot, u64> = TableDefinition::new("slots");
@@ -30,12 +33,16 @@ pub struct Checkpoint {
     pub unchecked: Range<u64>,
     /// Like `indexed`, for the lists by shard. Releases up to 0.4.0 kept none, so this can lag.
     pub sharded: u64,
+    /// Hashes that the tree file lacks.
+    pub spare: BTreeMap<Subtree, Digest>,
+    /// See [`super::Archive::vouchers`]. By their counts of verdicts.
+    pub vouchers: BTreeMap<u64, Finality>,
 }
 
 impl Checkpoint {
     /// Zeros stand in for the fields that earlier releases did not write.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0; 4]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 6]].concat()).ok()
     }
 
     /// Notes that the held verdicts of `run` go into the index with this checkpoint.

@@ -2,7 +2,10 @@
 
 use super::{Archive, Page};
 use crate::StoreError;
-use lattice_protocol::{Digest, Verdict, merkle::Frontier};
+use lattice_protocol::{
+    Digest, Verdict,
+    merkle::{self, Frontier, Subtree},
+};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,6 +17,15 @@ pub struct ProvedPage {
     pub verdicts: Vec<Verdict>,
     /// Of the last verdict.
     pub path: Vec<Digest>,
+}
+
+/// A verdict's hash with its proof, which ties two trees even if the verdict is lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProvedLeaf {
+    /// Of the tree before it.
+    peaks: Vec<Digest>,
+    pub leaf: Digest,
+    path: Vec<Digest>,
 }
 
 impl Archive {
@@ -29,10 +41,50 @@ impl Archive {
         if from >= end || size > held {
             return Err(StoreError::OutOfRange { sequence: from, tree_size: size, held });
         }
-        let (mut verdicts, mut bytes) = (Vec::new(), 0);
-        for sequence in from..end {
-            let verdict = match self.read(sequence) {
-                Ok((verdict, _)) => verdict,
+        ProvedPage::of(from..end, size, most_bytes, |at| Ok(self.read(at)?.0), |at| self.hash(at))
+    }
+
+    pub fn proved_leaf(&self, sequence: u64, size: u64) -> Result<ProvedLeaf, StoreError> {
+        Ok(ProvedLeaf {
+            path: self.path(sequence, size)?,
+            peaks: self.frontier_at(sequence)?.peaks().to_vec(),
+            leaf: self.hash(Subtree { level: 0, index: sequence })?,
+        })
+    }
+}
+
+impl ProvedLeaf {
+    /// If it is that of `sequence` in the tree of `size` that has this `root`: the tree before it, and
+    /// the hashes which prove that one's verdicts.
+    pub fn check(
+        &self,
+        sequence: u64,
+        size: u64,
+        root: Digest,
+    ) -> Option<(Frontier, Vec<(Subtree, Digest)>)> {
+        let mut peaks = self.peaks.iter().copied();
+        let before = Frontier::load(sequence, |_| peaks.next().ok_or(())).ok()?;
+        before.continues_to(self.leaf, &self.path, size, root).then(|| {
+            let mut onward = merkle::subtrees_on(&self.path, self.leaf, sequence, size);
+            onward.push((Subtree { level: 0, index: sequence }, self.leaf));
+            (before, onward)
+        })
+    }
+}
+
+impl ProvedPage {
+    /// `sequences` is not empty, and within `size`.
+    pub(super) fn of<E>(
+        sequences: Range<u64>,
+        size: u64,
+        most_bytes: usize,
+        read: impl Fn(u64) -> Result<Verdict, E>,
+        hash: impl Fn(Subtree) -> Result<Digest, E>,
+    ) -> Result<Self, E> {
+        let (from, mut verdicts, mut bytes) = (sequences.start, Vec::new(), 0);
+        for sequence in sequences {
+            let verdict = match read(sequence) {
+                Ok(verdict) => verdict,
                 Err(error) if verdicts.is_empty() => return Err(error),
                 Err(_) => break,
             };
@@ -43,12 +95,10 @@ impl Archive {
                 break;
             }
         }
-        let path = self.path(from + verdicts.len() as u64 - 1, size)?;
-        Ok(ProvedPage { peaks: self.frontier_at(from)?.peaks().to_vec(), verdicts, path })
+        let path = merkle::path(from + verdicts.len() as u64 - 1, size, &hash)?;
+        Ok(Self { peaks: Frontier::load(from, hash)?.peaks().to_vec(), verdicts, path })
     }
-}
 
-impl ProvedPage {
     /// `None` unless it is a start of `sequences` in the tree of `size` that has this `root`.
     pub fn check(self, sequences: Range<u64>, size: u64, root: Digest) -> Option<Page> {
         let Self { peaks, verdicts, path } = self;

@@ -205,7 +205,11 @@ impl Flushed {
         self.mended.lock().iter().any(|run| run.contains(&sequence))
     }
 
-    pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
+    pub fn restore(
+        &self,
+        mut tree: Frontier,
+        verdicts: &[Verdict],
+    ) -> Result<Vec<Listing>, StoreError> {
         let (start, checkpoint) = (tree.size(), self.checkpoint.lock().clone());
         let (len, mut end) = (self.searchable()?, checkpoint.end);
         let (mut after, mut rows, mut has_mended) = (self.end_before(start), Vec::new(), false);
@@ -239,7 +243,8 @@ impl Flushed {
             }
         }
         self.verdicts.sync()?;
-        self.tree.write(&Vec::from_iter(rows.into_iter().map(|row| row.listing)))?;
+        let listings = Vec::from_iter(rows.into_iter().map(|row| row.listing));
+        self.tree.write(&listings)?;
         self.tree.sync()?;
 
         let restored = start..tree.size();
@@ -254,7 +259,7 @@ impl Flushed {
         self.damage.clear(
             |part| matches!(part, Part::Listing(at) | Part::Verdict(at) if restored.contains(&at)),
         );
-        Ok(())
+        Ok(listings)
     }
 
     fn note_mended(&self, sequence: u64) {

@@ -2,10 +2,16 @@
 //! damage may have reached. Those are in the checkpoint, so that a restart does not forget them.
 
 use super::{
-    Archive, damage::Part, flushed::Flushed, index::Checkpoint, packing::unpack, tree::Tree,
+    Archive,
+    damage::Part,
+    flushed::Flushed,
+    index::Checkpoint,
+    packing::unpack,
+    tree::{Tree, last_leaf},
     verdicts::Verdicts,
 };
 use crate::{Disk, StoreError};
+use lattice_protocol::{Digest, Verdict, merkle::Subtree};
 use std::{ops::Range, sync::Arc};
 
 const SCRUBBED_VERDICTS: usize = 32;
@@ -19,12 +25,31 @@ const MARGIN: u64 = 4096;
 impl Archive {
     /// How many of the first `count` verdicts cannot be read from a folder. It writes nothing.
     pub fn unreadable_in(disk: Arc<dyn Disk>, count: u64) -> u64 {
-        let (tree, verdicts) = (Tree(disk.clone()), Verdicts(disk));
-        let is_sound = |sequence| {
-            let listing = tree.listing(sequence)?;
-            Some(unpack(&verdicts.bytes(&listing.place)?).ok()?.0.leaf() == listing.hashes[0])
-        };
-        (0..count).filter(|&sequence| is_sound(sequence) != Some(true)).count() as u64
+        let folder = Unopened::new(disk);
+        (0..count).filter(|&sequence| folder.verdict(sequence).is_none()).count() as u64
+    }
+}
+
+/// An archive that is read without its index, and so without a write.
+pub(super) struct Unopened(Tree, Verdicts);
+
+impl Unopened {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self(Tree(disk.clone()), Verdicts(disk))
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.last().ok().flatten().map_or(0, |last| last.sequence + 1)
+    }
+
+    pub fn verdict(&self, sequence: u64) -> Option<Verdict> {
+        let listing = self.0.listing(sequence)?;
+        let (verdict, _) = unpack(&self.1.bytes(&listing.place)?).ok()?;
+        (verdict.leaf() == listing.hashes[0]).then_some(verdict)
+    }
+
+    pub fn hash(&self, subtree: Subtree) -> Option<Digest> {
+        Some(self.0.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
     }
 }
 

@@ -1,11 +1,28 @@
 //! Emptying a data folder without deleting anything, since it may hold a history's last copy.
 
-use super::{FolderDisk, LABEL, label_folder, sync_names};
+use super::{FolderDisk, FolderLabel, FolderView, LABEL, label_folder, sync_names};
 use crate::{DataFile, Disk, StoreError};
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
+
+const PREFIX: &str = "set-aside-";
+
+/// See [`Disk::set_aside`].
+pub(super) fn views_in(path: &Path) -> Vec<Arc<dyn Disk>> {
+    let network_of = |folder: &Path| FolderLabel::read(folder).owner().map(|owner| owner.network);
+    let view = |entry: fs::DirEntry| {
+        let nth: u64 = entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok()?;
+        let is_ours = network_of(&entry.path()).is_none_or(|it| Some(it) == network_of(path));
+        let view = FolderView::open(entry.path()).ok().filter(|_| is_ours)?;
+        Some((nth, Arc::new(view) as Arc<dyn Disk>))
+    };
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    BTreeMap::from_iter(entries.filter_map(view)).into_values().rev().collect()
+}
 
 impl FolderDisk {
     /// Moves the files of this folder, which is at `path`, to a data folder inside it, and returns
@@ -18,7 +35,7 @@ impl FolderDisk {
                 .into_iter()
                 .all(|it| is_free(it) || self.len(it).is_ok_and(|len| len == 0))
         };
-        let mut places = (1u64..).map(|nth| path.join(format!("set-aside-{nth}")));
+        let mut places = (1u64..).map(|nth| path.join(format!("{PREFIX}{nth}")));
         let aside = places.find(has_room).expect("a folder has only so many names");
         let unusable = |cause| StoreError::Folder { path: aside.clone(), cause };
         fs::create_dir_all(&aside).map_err(unusable)?;

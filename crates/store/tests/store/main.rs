@@ -5,6 +5,7 @@ mod damage;
 mod folder;
 mod handovers;
 mod holes;
+mod remnants;
 mod repairs;
 mod signing;
 

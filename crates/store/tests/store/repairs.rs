@@ -243,35 +243,3 @@ fn lives_of_damage_holes_and_crashes_deny_no_verdict_and_end_whole() {
         assert!(is_whole, "seed {seed}: {:?}", archive.damage());
     }
 }
-
-#[test]
-fn a_shorter_archive_supplies_lost_verdicts_and_hashes_and_cannot_forge_any() {
-    let (sound, mut rng) = (archived_disk(), ChaCha8Rng::seed_from_u64(0));
-    for case in 0..40 {
-        let disk = Arc::new(sound.copy());
-        disk.set_len(DataFile::Verdicts, 0).unwrap();
-        for _ in 0..rng.random_range(1..4) {
-            let at = rng.random_range(0..disk.len(DataFile::Tree).unwrap() / 2);
-            disk.write_at(DataFile::Tree, at, &vec![0; rng.random_range(1..1500)]).unwrap();
-        }
-        let archive = resumed(&disk, &frontier(HELD));
-        let (backup, size) = (open(&Arc::default()).unwrap().archive, HELD / 2 + 20);
-        backup.append(&verdicts(0..size)).unwrap();
-        for start in 0..size {
-            let footing = archive.footing(start..rng.random_range(start..size) + 1).unwrap();
-            let (asked, bytes) = (footing.sequences.clone(), rng.random_range(1..3000));
-            let page = backup.proved_page(asked.clone(), asked.end, bytes).unwrap();
-            let mut forged = page.clone();
-            match rng.random_range(0..page.verdicts.len() + page.peaks.len()) {
-                nth if nth < page.peaks.len() => forged.peaks[nth].0[0] ^= 1,
-                nth => forged.verdicts[nth - page.peaks.len()].slot += 1,
-            }
-            assert!(footing.check(forged).is_none(), "case {case}, from {start}");
-            assert_eq!(
-                footing.check(page).map(|it| it.before),
-                Some(frontier(start)),
-                "case {case}"
-            );
-        }
-    }
-}
