@@ -33,7 +33,7 @@ fn as_root_a_repeated_init_gives_away_what_an_interrupted_one_has_left_and_no_mo
     folder.write("volume/a/data/notes", "");
     fs::hard_link(folder.path("v0.pub"), folder.path("volume/a/data/record.hard")).unwrap();
     symlink(folder.path("v0.key"), folder.path("volume/a/data/record.soft")).unwrap();
-    folder.run(INIT, 0);
+    folder.says(INIT, 2, "it was initialised before");
     let roots = files(&folder).filter(|it| it.path().metadata().unwrap().uid() != SERVICE);
     let mut names = Vec::from_iter(roots.map(|it| it.file_name()));
     names.sort();
