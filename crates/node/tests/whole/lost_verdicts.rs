@@ -19,7 +19,8 @@ async fn restored_from_a_backup(
     cluster.produce(rounds).await;
     pass(50).await;
     let (backup, count) = (cluster.machines[0].disk.copy(), cluster.node(0).archive().len());
-    if rounds % 2 == 0 {
+    // Some backups are of an earlier era.
+    if rounds.is_multiple_of(2) {
         cluster
             .propose(1, vec![Change::Address { validator: 1, address: "unused:1".into() }])
             .await;
