@@ -12,7 +12,7 @@ mod watch;
 use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use course::{Course, Listened, Standing};
-use lattice_api::{client::Client, hear_followers};
+use lattice_api::{client::Client, following::Testimony, hear_followers};
 use lattice_node::{Node, Outdated, Stance};
 use lattice_protocol::{Committee, Handover, Release, Secret, ValidatorId};
 use lattice_store::{FolderView, Journaled, KeptHandovers, Known, NO_SEAT};
@@ -23,7 +23,7 @@ use std::{
     cell::Cell,
     net::SocketAddr,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{Arc, mpsc},
     time::Duration,
 };
 use tokio::{net::TcpListener, sync::Notify, time::Instant};
@@ -78,20 +78,18 @@ struct Switch {
 }
 
 /// The latest that anyone has proved.
-#[derive(Clone, Default)]
-struct LatestSwitch(Arc<Mutex<Option<Switch>>>);
+#[derive(Default)]
+struct LatestSwitch(Cell<Option<Switch>>);
 
 impl LatestSwitch {
     fn note(&self, handover: &Handover) {
         let switch = Switch { era: handover.era() + 1, height: handover.header.height };
-        let mut latest = self.0.lock().expect("no holder panics");
-        *latest = latest.max(names_this_release(&handover.changes).then_some(switch));
+        self.0.update(|it| it.max(names_this_release(&handover.changes).then_some(switch)));
     }
 
     /// `reached` is the last height that the previous release is known to have made.
     fn standing_at(&self, reached: u64) -> Option<Switch> {
-        let latest = *self.0.lock().expect("no holder panics");
-        latest.filter(|it| !Release::has_lapsed(it.height, reached))
+        self.0.get().filter(|it| !Release::has_lapsed(it.height, reached))
     }
 }
 
@@ -233,30 +231,21 @@ impl<'a> Upgrade<'a> {
     /// Listens on the node's own ports until it has a release to run.
     async fn choose(&self, occasion: Occasion) -> anyhow::Result<Course> {
         let (mut call, wait_begun) = (self.roll_call(self.listen)?, Notify::new());
-        let committee = call.committee().clone();
+        let (committee, (heard, proofs)) = (call.committee().clone(), mpsc::channel());
         let serving = async {
             wait_begun.notified().await;
-            self.hear_followers(committee).await
+            let api = self.config.api;
+            let listener = TcpListener::bind(api).await;
+            let listener = listener.with_context(|| format!("cannot serve HTTP on {api}"))?;
+            let seat = (self.seat(&committee), committee);
+            anyhow::Ok(hear_followers(listener, seat, move |news| _ = heard.send(news)).await)
         };
         let course = tokio::select! {
-            course = self.listen_to_peers(&mut call, occasion, &wait_begun) => course,
-            Err(cause) = serving => Err(cause),
+            course = self.listen_to_peers(&mut call, occasion, &wait_begun, &proofs) => course,
+            failure = serving => match failure? {},
         };
         self.mustered.set(self.standing_switch());
         course
-    }
-
-    /// Returns only with an error.
-    async fn hear_followers(&self, committee: Arc<Committee>) -> anyhow::Result<()> {
-        let (api, latest) = (self.config.api, self.latest_switch.clone());
-        let listener =
-            TcpListener::bind(api).await.with_context(|| format!("cannot serve HTTP on {api}"))?;
-        let note = move |handover: &Handover| {
-            latest.note(handover);
-            false
-        };
-        hear_followers(listener, (self.seat(&committee), committee), note).await;
-        Ok(())
     }
 
     /// For how long the node waits for a quorum of this release, or for a witness.
@@ -275,9 +264,11 @@ impl<'a> Upgrade<'a> {
         call: &mut RollCall,
         occasion: Occasion,
         wait_begun: &Notify,
+        proofs: &mpsc::Receiver<Testimony>,
     ) -> anyhow::Result<Course> {
         let (mut heard_previous_until, mut has_warned) = (Duration::ZERO, false);
         loop {
+            proofs.try_iter().for_each(|it| call.census.hear(it.handovers, it.finality));
             let ((me, standing), tally) = (self.standing(call, occasion), call.tally());
             let (seats, own) = (call.committee().seats().clone(), (me, standing.stance()));
             let is_spare = occasion == Occasion::Start && tally.previous >= seats.quorum();

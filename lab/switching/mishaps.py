@@ -211,11 +211,27 @@ def a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved(scene: Scene
     _restore_in_vain(scene, range(3))
 
 
-def all_go_back_to_snapshots_beside_a_follower(scene: Scene) -> None:
-    _switch_past_snapshots(scene, SEATS)
+def _follow_node_0(scene: Scene) -> None:
     flags = f"--data follower --api {scene.address(9)} --upstream {scene.address(0)}"
     scene.spawn(9, [scene.new, "follow", *flags.split()])
-    scene.get(9, verdict_path(scene.history(0)[-1]))
+    scene.get(9, verdict_path(scene.decide(next(scene.numbers)).verdict))
+
+
+def all_go_back_to_snapshots_beside_a_follower(scene: Scene) -> None:
+    _switch_past_snapshots(scene, SEATS)
+    _follow_node_0(scene)
+    _restore_in_vain(scene, SEATS)
+
+
+def so_they_do_while_its_upstream_waits_without_the_flag(scene: Scene) -> None:
+    for validator in SEATS:
+        scene.kill(validator)
+    for validator in SEATS:
+        take_snapshot(scene.folder, scene.folder / "snapshot", validator)
+        scene.start(validator)
+    scene.decide_in_time()
+    scene.upgraded, scene.plain = set(SEATS), {0}
+    _follow_node_0(scene)
     _restore_in_vain(scene, SEATS)
 
 
@@ -230,6 +246,7 @@ STORIES = [
     all_lose_power_while_half_have_the_flag,
     a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved,
     all_go_back_to_snapshots_beside_a_follower,
+    so_they_do_while_its_upstream_waits_without_the_flag,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,

@@ -34,7 +34,7 @@ struct Heard {
 
 /// Asks every other seat in rounds, and answers those that ask.
 pub struct RollCall {
-    census: Census,
+    pub census: Census,
     socket: UdpSocket,
     /// The latest that the node's own files know.
     pub own_era: u64,

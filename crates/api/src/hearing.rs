@@ -14,13 +14,10 @@ use axum::{
     response::Response,
     routing::{get, post},
 };
-use lattice_protocol::{Committee, Handover, ValidatorId};
+use lattice_protocol::{Committee, ValidatorId};
 use lattice_store::NO_SEAT;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::{
-    net::TcpListener,
-    sync::{Mutex, Notify},
-};
+use tokio::{net::TcpListener, sync::Mutex};
 
 const LACKS_A_RELEASE: &str = "the node takes no part until it knows which release has a quorum. If \
     that lasts, either more operators must install this release, or those who have must all start it \
@@ -37,24 +34,14 @@ struct Hearing {
     known: Mutex<(Arc<Committee>, u64)>,
 }
 
-/// Returns once a client has proved such a handover after `committee`.
+/// For a node that has yet to choose its release. See [`hear_followers_without_a_seat`].
 pub async fn hear_followers(
     listener: TcpListener,
     (me, committee): (ValidatorId, Arc<Committee>),
-    is_sought: impl Fn(&Handover) -> bool + Send + Sync + 'static,
-) {
-    let found = Arc::new(Notify::new());
-    let finder = found.clone();
-    let take_news = Box::new(move |news: Testimony| {
-        if news.handovers.iter().any(&is_sought) {
-            finder.notify_one();
-        }
-    });
-    let hearing = Hearing { me, why: LACKS_A_RELEASE, take_news, known: (committee, 0).into() };
-    tokio::select! {
-        () = found.notified() => {}
-        never = hearing.serve(listener) => match never {},
-    }
+    take_news: impl Fn(Testimony) + Send + Sync + 'static,
+) -> Infallible {
+    let (take_news, known) = (Box::new(take_news), (committee, 0).into());
+    Hearing { me, why: LACKS_A_RELEASE, take_news, known }.serve(listener).await
 }
 
 /// Gives `take_news` whatever clients prove after `committee`, each part once and in order.

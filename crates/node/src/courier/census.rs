@@ -4,12 +4,12 @@
 //! answer echoes a token that only its seat was given, so no one can answer for others.
 
 use super::{
-    Courier, Sender,
+    Courier, Sender, Testimony,
     letter::{Call, Content, Letter, Post},
 };
 use crate::{NodeError, peer::Peer, stored_succession};
 use lattice_link::Socket;
-use lattice_protocol::{Committee, ValidatorId};
+use lattice_protocol::{Committee, Finality, Handover, ValidatorId};
 use lattice_store::{Disk, NO_SEAT, StoredSuccession};
 use std::{net::SocketAddr, sync::Arc};
 use tokio::time::Instant;
@@ -57,6 +57,11 @@ impl Census {
 
     pub fn succession(&self) -> &StoredSuccession {
         self.0.succession()
+    }
+
+    /// Takes what a client has proved, and shows it to callers of either release.
+    pub fn hear(&mut self, handovers: Vec<Handover>, finality: Option<Finality>) {
+        self.0.hear(Testimony { handovers, finality });
     }
 
     /// Asks the next seat in turn.
