@@ -35,7 +35,7 @@ All rows but the first two have [the planner's first mend](planning-beside-withh
 | A flood is so much work a lane | Usual | Heavy | Slow |
 |---|---|---|---|
 | Before | 230 s (299) | | |
-| 14 s, and the old planner | 159 s | | |
+| 14 s, and the old planner | Over 100 s | | |
 | No limit | 189 s (299) | | |
 | 14 s, or for the last two 10 s; a denied objector is benched | 35 s (**77**) | 275 s | 238 s |
 | The same without the bench | 35 s (299) | 191 s | 155 s |
@@ -60,6 +60,8 @@ With every lane at work, 299 disputes of 600 runs take 66 s at 0.37 s a run, and
 `known_issue_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports` shows it, with a bound of 120 s.
 A third that sends one report each and withholds the rest brings the 203 s back. No scenario can express that, so it was not run.
 
-`objectors-2000` is of this kind. Its 666 disputes of 1,340 runs are 149 s of all lanes, and open within about 105 s. The lanes took 161 s for them and the other blocks, so it runs at 94% of their limit and waits 52 to 57 s.
+`objectors-2000` is of this kind. Its 666 disputes of 1,340 runs are 149 s of all lanes, and open within about 105 s. The lanes took 161 s for them and the other blocks, so it runs at 94% of their limit.
+It was still late on 1 of 8 seeds, at 63.8 s, though its p99 was 54 s. Disputes went in the order of their opening, so a block whose class had taken 10 s longer lost them for good.
+They now go by their blocks' ages. The three worst seeds went from 63.8, 57.2 and 57.0 s to 53.6, 52.9 and 52.6 (`the_dispute_of_the_block_with_less_time_left…`).
 
 **Tests.** `the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute`, which was the known issue, and the one after it. In the ledger, `only_a_flood_denies_a_dispute…` and the three after it.

@@ -30,10 +30,10 @@ Test: `a_short_blocks_dispute_needs_no_loan_to_go_before_blocks_of_its_own_age`.
 ## Stand-ins came one round after another
 
 A runaway block waited 84 s with 82 of 140 answers. Its silent seats were liars who answered newer blocks, so each round of them was given up only after 27 s, and busy lanes deferred its long runs.
-From an age of 22 s, the first four margins of its order now run it at once, and the front grows as its time shrinks. By itself that took the longest undisputed wait from 110 to 31 s.
+From an age of 22 s, the first four margins of its order now run it at once, and the front grows as its time shrinks. With the first mend, that took the longest undisputed wait from 110 to 31 s.
 
 **The first version fed an overload.** It could take half of all lanes. On seed 1 every block grew 22 s old and then cost twice the runs: verdicts fell from 57 to 46 a second, and the longest wait was 116 s.
-Reserves are now at most half of the validators, and only for a block three times as old as the median. Seed 1 then takes 54 s, and seed 54 takes 43 s.
+Reserves are now at most half of the validators, and only for a block three times as old as the median, or one of eight at most. Seed 1 then takes 54 s, and seed 54 takes 43 s.
 Tests: `ever_more_reserves_run_an_old_block…` and the one after it.
 
 ## What is left

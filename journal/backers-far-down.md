@@ -1,0 +1,15 @@
+# Lying backers who were not drawn went free
+
+**Found by** runs of `large-peak`, which left 1 of 53 bad blocks unpunished, and of `large-cartel`, where 11 of 1,650 had three plain vouches and no dispute. Neither run was traced.
+
+**Cause.** Plain vouches backed a bad block only at the front of its order, or once a quorum had voted. A block that is logged anew gets another order, and honest votes can break a doubted shard's margin.
+[Leaders made up for that](backers-who-went-free.md) by holding the refusal back until a quorum had voted: for three blocks at a time, not in a storm, and only if they were honest.
+
+**Fix.** The ledger now takes any three plain vouches. The old rule kept three liars from making everyone run any number of blocks. That needs only a smaller one: those who were not drawn back one open bad block at a time.
+Each such dispute benches three, so a third can cause 100 in an hour. The leaders' wait for a quorum is deleted, with its crews.
+
+**Tests.** `backers_who_are_far_down_a_new_order_are_slashed`, which was the known issue, and `three_liars_cannot_make_everyone_run_many_blocks`, now in the ledger.
+
+**Cost.** A third can open those 100 disputes when it likes, where it had to wait for orders that drew it. They end within their blocks' minute, as in any storm.
+
+**Still open.** One or two vouches back nothing, and a lying leader can log a refusal before the vouches.
