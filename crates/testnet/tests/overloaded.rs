@@ -26,6 +26,9 @@ fn known_issue_a_flood_keeps_the_minute_on_its_own_shards() {
         blocks.all(|it| it.final_s.is_some_and(|final_s| final_s <= it.submitted_s + 60.0))
     };
     assert!(is_in_time(false));
+    let (summary, all) = (Summary::of(&records), records.blocks.len());
+    assert_eq!(summary.whole.verdicts, all);
+    assert!(summary.whole.undisputed_wait_s.unwrap().max < 130.0, "{summary}");
     assert!(is_in_time(true), "the flood's own blocks were late");
 }
 

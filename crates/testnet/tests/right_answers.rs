@@ -131,6 +131,8 @@ fn known_issue_the_backlog_of_a_long_outage_keeps_its_minute() {
     scenario.resize(90).unwrap();
     let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));
     assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert_eq!(summary.whole.verdicts, summary.whole.blocks);
+    assert!(summary.longest_wait_after_heal_s.unwrap() < 200.0, "{summary}");
     assert!(summary.promises_held, "the backlog missed its minute");
 }
 
