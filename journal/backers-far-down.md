@@ -10,6 +10,8 @@ Each such dispute benches three, so a third can cause 100 in an hour. The leader
 
 **Tests.** `backers_who_are_far_down_a_new_order_are_slashed`, which was the known issue, and `three_liars_cannot_make_everyone_run_many_blocks`, now in the ledger.
 
+**Rerun.** Simulated `large-cartel` punished 18 and 25 bad blocks on two seeds, where it had punished 13 and 21. `large-peak` was not run again.
+
 **Cost.** A third can open those 100 disputes when it likes, where it had to wait for orders that drew it. They end within their blocks' minute, as in any storm.
 
 **Still open.** One or two vouches back nothing, and a lying leader can log a refusal before the vouches.
