@@ -2,8 +2,13 @@
 
 **Found by** a tester (a model that wrote none of the code). Its upstream was nginx over two validators, of which one was cut off. A block got no verdict in 70 s, in five of five runs.
 
-**Cause.** Once the upstream lagged, the polls and the witness's requests for a status both rested 500 ms. They took turns, so every poll went to the laggard.
+**Our wrong guess.** The polls and the witness's requests both rested 500 ms, so we only made the witness's rest random. The case then passed, but after 42 and 55 s.
 
-**Fix.** The witness rests for a random time of about the same mean.
+**Cause.** The proxy's log showed it. A status from the laggard is followed by a proof, which goes to the other node, and a status from that node by nothing. So each exchange leaves the
+laggard next in turn, whatever its timing. For the same reason, the proof almost never reached the node that needed it.
 
-**Test.** `the_requests_to_a_lagging_upstream_keep_no_step` failed first.
+**Fix.** An upstream that lags or is down gets two polls at once, and the first answer counts. A proof that was no news is sent a second time. The random rest stays.
+
+**Cost.** Twice the requests to such an upstream.
+
+**Test.** `behind_a_proxy_the_polls_get_past_a_laggard_and_the_proofs_reach_it` failed with the random rest alone.

@@ -10,6 +10,7 @@ use crate::{
     timers::{POLLS_APART, REST_AFTER_FAILURE, REST_AFTER_LIE, REST_AFTER_LOSING},
     upstream::{Failure, Upstream},
 };
+use futures::future::select_ok;
 use lattice_api::{
     following::{StretchQuery, UpstreamState},
     wire::ErrorCode,
@@ -40,8 +41,12 @@ impl Polling<'_> {
             (held.succession.current().era(), Some(held.header().view));
         let heard_of = self.follower.hearsay.height();
         let query = StretchQuery { from, known_handovers, after_view, size: None };
-        let stretch = match self.upstream.stretch(query).await {
-            Ok(stretch) => stretch,
+        // A proxy that takes its nodes in turn could give every single poll to the same bad one.
+        let has_failed = self.upstream.has_been_tried()
+            && matches!(self.upstream.status().state, UpstreamState::Lagging | UpstreamState::Down);
+        let copies = (0..=u8::from(has_failed)).map(|_| Box::pin(self.upstream.stretch(query)));
+        let stretch = match select_ok(copies).await {
+            Ok((stretch, _)) => stretch,
             Err(failure) => return Ok(self.note_failure(failure)),
         };
         if let Some(difference) = self.difference(stretch.history) {

@@ -88,8 +88,7 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
             }
             has_failed = failure.is_some();
         }
-        // At a steady pace, these requests and the polls would stay in step with a proxy that takes
-        // its nodes in turn, and every poll would get the one that lags.
+        // At a steady pace, these requests could stay in step with a proxy that takes its nodes in turn.
         sleep(REST_AFTER_FAILURE.mul_f64(rand::random_range(0.1..2.0))).await;
     }
 }
@@ -104,7 +103,11 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
     loop {
         let (held, heard) = (held.clone(), heard.clone());
         let part = blocking(move || heard.testimony(&held, known)).await;
-        json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&part)).await?;
+        let send = || json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&part));
+        // Behind a proxy, the request after a laggard's status goes to another node.
+        if !send().await.is_ok_and(|receipt| receipt.news) {
+            send().await?;
+        }
         // A validator's next status says where to go on. A follower's has only what it serves.
         if !status.is_follower() || part.finality.is_some() || part.is_empty() {
             return Ok(());

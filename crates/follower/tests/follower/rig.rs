@@ -20,7 +20,10 @@ use lattice_store::{MemoryDisk, StoreError};
 use parking_lot::Mutex;
 use std::{
     ops::{Deref, Range},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{net::TcpListener, task::JoinHandle, time::sleep};
@@ -70,6 +73,22 @@ pub async fn listen() -> (TcpListener, String) {
     (listener, url)
 }
 
+/// A proxy that gives its requests to these nodes in turn. Returns its URL.
+pub async fn in_turn(nodes: [&Validator; 2]) -> String {
+    let (urls, turn) = (nodes.map(|it| it.url.clone()), Arc::new(AtomicUsize::new(0)));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let pass = async move |request: Request| {
+        let url = format!("{}{}", urls[turn.fetch_add(1, Relaxed) % 2], request.uri());
+        let (head, body) = request.into_parts();
+        let request = http.request(head.method, url).headers(head.headers);
+        let answer = request.body(to_bytes(body, usize::MAX).await.unwrap()).send().await.unwrap();
+        (answer.status(), answer.bytes().await.unwrap())
+    };
+    let (listener, url) = listen().await;
+    tokio::spawn(lattice_api::serve(listener, Router::new().fallback(pass)));
+    url
+}
+
 #[derive(Default)]
 pub struct Conduct {
     pub lie: Option<fn(&mut Stretch)>,
@@ -81,8 +100,8 @@ pub struct Conduct {
     pub holds_shard: Option<u16>,
     /// How many requests for a status have come.
     pub statuses: usize,
-    /// For each request so far, whether it was for the history.
-    pub polls: Vec<bool>,
+    /// Likewise for the history.
+    pub polls: usize,
     /// It serves the history of this one, as if its own came late.
     pub delayed: Option<String>,
     pub blocks: Vec<Block>,
@@ -138,7 +157,7 @@ impl Validator {
             let Conduct { lie, hangs, serves_only_history, refuses_history, .. } = *for_all.lock();
             let is_history = request.uri().path() == "/v1/history";
             for_all.lock().statuses += usize::from(request.uri().path() == "/v1/status");
-            for_all.lock().polls.push(is_history);
+            for_all.lock().polls += usize::from(is_history);
             let delayed = for_all.lock().delayed.clone().filter(|_| is_history);
             let lie = lie.filter(|_| is_history);
             async move {

@@ -2,7 +2,7 @@
 
 use crate::{
     mock::{SEED, STAKES},
-    rig::{Running, Validator, genesis, until, verdict, verdicts},
+    rig::{Running, Validator, genesis, in_turn, until, verdict, verdicts},
 };
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use lattice_api::{
@@ -203,16 +203,21 @@ async fn it_denies_nothing_while_its_heights_keep_arriving_late() {
     }
 }
 
-/// A proxy that takes two nodes in turn gives each the requests at every other place.
 #[tokio::test]
-async fn the_requests_to_a_lagging_upstream_keep_no_step() {
-    let laggard = Validator::with(&genesis(), &[]).await;
-    laggard.conduct.lock().refuses_history = Some(ErrorCode::CatchingUp);
-    let _follower = Running::behind(&[&laggard.url]).await;
-    let turns_missed = || {
-        let polls = laggard.conduct.lock().polls.clone();
-        assert!(polls.len() < 200, "the polls and the other requests come in pairs");
-        polls.chunks_exact(2).filter(|pair| pair[0] == pair[1]).count()
-    };
-    until(|| turns_missed() >= 4).await;
+async fn behind_a_proxy_the_polls_get_past_a_laggard_and_the_proofs_reach_it() {
+    let [ahead, behind] =
+        [Validator::with(&genesis(), &[]).await, Validator::with(&genesis(), &[]).await];
+    ahead.grow(&[]);
+    let follower = Running::behind(&[&in_turn([&ahead, &behind]).await]).await;
+    for count in 1..=6 {
+        until(|| follower.state(0) == Lagging).await;
+        behind.conduct.lock().polls = 0;
+        ahead.grow(&verdicts(count - 1..count));
+        until(|| {
+            assert!(behind.conduct.lock().polls < 8, "the polls keep going to the laggard");
+            follower.status().verdict_count == count
+        })
+        .await;
+    }
+    until(|| !behind.conduct.lock().testimonies.is_empty()).await;
 }
