@@ -34,7 +34,8 @@ pub struct Args {
     /// up to 70 s, to check that the network has stopped and that none holds more
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = NodeUrl)]
     ask: Vec<Url>,
-    /// Go on without asking, or although one of them goes on, holds more or does not answer
+    /// Go on without asking, or although verdicts may be lost. It still refuses if one that is asked
+    /// goes on, or is a validator with more, unless the log has forked
     #[arg(long)]
     accept_loss: bool,
     /// The log has forked, though neither the folder nor those nodes say so. The new file then
@@ -54,6 +55,8 @@ struct Continued<'a> {
     missing_verdicts: u64,
     forked: bool,
     nodes: Survey,
+    /// What `--accept-loss` has overridden.
+    doubts: Vec<String>,
 }
 
 pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> {
@@ -73,10 +76,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         "{name} is a follower's folder, which has no ledger to go on from"
     );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let nodes = match args.accept_loss {
-        true => runtime.block_on(Survey::take(&args.ask, &genesis)),
-        false => runtime.block_on(Survey::watch(&args.ask, &genesis)),
-    }?;
+    let nodes = runtime.block_on(Survey::watch(&args.ask, &genesis))?;
     let anchor = newest_in(&folder, data, &genesis)?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());
     let kept = Reach { height: last.height, verdicts: last.verdict_count };
@@ -100,14 +100,17 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
             "it lacks {missing_verdicts} verdicts, and no validator that was asked has them all"
         )
     }));
-    ensure!(
-        args.accept_loss || doubts.is_empty(),
-        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. A network \
-         that goes on needs no new file. Otherwise mend this or use a better folder, or confirm with \
-         --accept-loss",
-        doubts.join("\n  ")
-    );
     let forked = args.forked || anchor.forked || nodes.knows_of_a_fork();
+    // The other side of a fork is given up on purpose.
+    let is_needless = nodes.shows_a_better_way(final_height) && !forked;
+    ensure!(
+        doubts.is_empty() || (args.accept_loss && !is_needless),
+        "{name} is final up to height {final_height}, and others may hold more:\n  {}\nNothing was written. A network \
+         that goes on needs no new file. Otherwise mend this or use a better folder, or {}confirm with \
+         --accept-loss",
+        doubts.join("\n  "),
+        if is_needless { "leave the nodes that are to be given up out of --ask, and " } else { "" }
+    );
     let anchor = Anchor { forked, ..anchor };
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
@@ -123,6 +126,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         missing_verdicts,
         forked,
         nodes,
+        doubts,
     })?;
     Ok(ExitCode::SUCCESS)
 }
@@ -157,6 +161,7 @@ impl fmt::Display for Continued<'_> {
         if self.nodes.0.is_empty() {
             writeln!(f, "asked    no node whether it holds more; --ask does that")?;
         }
+        self.doubts.iter().try_for_each(|doubt| writeln!(f, "despite  {doubt}"))?;
         write!(
             f,
             "Give this very file to every operator and client: each run makes another history. The \

@@ -27,6 +27,8 @@ async fn a_network_that_runs_starts_or_holds_is_not_given_up() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     homes.folder.says(&continuing(&homes, 0..4), 2, "its network is alive");
+    let forced = format!("{} --accept-loss", continuing(&homes, 0..5));
+    homes.folder.says(&forced, 2, "its network is alive");
     (0..4).for_each(|node| homes.kill(node));
     start(&mut homes, 0..3).await;
     homes.folder.says(&continuing(&homes, 0..3), 2, "is in the hold");
@@ -198,4 +200,16 @@ async fn a_reset_that_comes_after_init_does_not_keep_the_new_history_from_beginn
     start(&mut homes, 0..3).await;
     homes.serve(1).await;
     homes.decide(2).await;
+}
+
+#[tokio::test]
+async fn accepting_the_loss_of_a_silent_node_does_not_give_up_what_another_has_served() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    homes.decide(2).await;
+    (2..4).for_each(|node| homes.kill(node));
+    let forced = format!("{} --accept-loss", continuing(&homes, [0, 3]));
+    homes.folder.says(&forced.replace("0/data", "1/data"), 2, "with 2 verdicts");
+    homes.folder.says(&forced, 0, "does not answer");
 }

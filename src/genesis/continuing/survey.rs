@@ -64,7 +64,7 @@ impl Life {
 pub struct Survey(pub Vec<Holding>);
 
 impl Survey {
-    pub async fn take(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Self> {
+    async fn take(nodes: &[Url], genesis: &Committee) -> anyhow::Result<Self> {
         let ask = async |node: &Url| {
             let client = Client::new(node.as_str());
             let status = timeout(NODE_AWAITED_FOR, client.status()).await.ok().and_then(Result::ok);
@@ -103,6 +103,12 @@ impl Survey {
     fn validators(&self) -> impl Iterator<Item = (&str, &Status)> {
         let answers = self.0.iter().filter_map(|it| Some((it.node.as_str(), it.status.as_ref()?)));
         answers.filter(|(_, status)| !status.is_follower())
+    }
+
+    /// Whether the network goes on by itself, or a validator has a folder past this final height.
+    pub fn shows_a_better_way(&self, height: u64) -> bool {
+        self.0.iter().any(|it| matches!(it.life, Life::Growing | Life::Holding))
+            || self.validators().any(|(_, status)| status.height > height)
     }
 
     /// Why nodes may have, or come to have, more than a folder with this final height and era.
