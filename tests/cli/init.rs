@@ -26,7 +26,7 @@ async fn nodes_that_were_started_too_early_wait_and_can_then_be_initialised() {
     let mut homes = Homes::new();
     (0..3).for_each(|node| homes.start(node));
     homes.await_wait(0, 1).await;
-    assert!(homes.folder.read("log0").contains("run `lattice init`"));
+    assert!(homes.folder.read("log0").contains("`lattice init` if no node has run"));
     for node in 0..3 {
         homes.folder.says(&format!("init {}", homes.flags(node)), 2, "in use by another process");
         homes.kill(node);

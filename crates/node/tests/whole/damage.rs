@@ -105,8 +105,7 @@ impl Tap for AtFinalizeVotes {
 
 /// All that is left if the power then fails, and the serving node's folder and every record are lost.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the anchor drops it")]
-async fn known_issue_a_voter_s_folder_alone_keeps_what_another_node_has_just_served() {
+async fn a_voter_s_folder_alone_keeps_what_another_node_has_just_served() {
     let (mut cluster, (sender, folders)) = (Cluster::started(4), mpsc::channel());
     for node in 1..4 {
         pass(10).await;
@@ -123,7 +122,10 @@ async fn known_issue_a_voter_s_folder_alone_keeps_what_another_node_has_just_ser
             break header;
         }
     };
-    for (_, folder) in folders.try_iter().filter(|(header, _)| *header == served.digest()) {
+    let voters =
+        Vec::from_iter(folders.try_iter().filter(|(header, _)| *header == served.digest()));
+    assert!(!voters.is_empty());
+    for (_, folder) in voters {
         for seed in 0..8 {
             let anchor = anchor_in(&cluster.committee, Arc::new(folder.crash(seed)), [0; 32]);
             assert!(
