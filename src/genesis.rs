@@ -132,6 +132,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
         reference_probe_ns: args.reference_probe_ns,
         anchors: Vec::new(),
+        moved: <_>::default(),
     };
     let committee = check_rules(&genesis.rules).map_err(|cause| anyhow!(cause));
     let committee = committee.and_then(|()| Ok(Committee::new(genesis)?));

@@ -29,7 +29,7 @@ pub struct Whereabouts {
 }
 
 fn newest(committee: &Committee, peer: ValidatorId) -> usize {
-    committee.addresses(peer).count().saturating_sub(1)
+    committee.addresses_to_try(peer).count().saturating_sub(1)
 }
 
 impl Whereabouts {
@@ -50,7 +50,7 @@ impl Whereabouts {
         committee: &'a Committee,
         peer: ValidatorId,
     ) -> impl Iterator<Item = &'a str> {
-        committee.addresses(peer).chain(self.coming.get(&peer).map(String::as_str))
+        committee.addresses_to_try(peer).chain(self.coming.get(&peer).map(String::as_str))
     }
 
     pub fn enter(&mut self, old: &Committee, new: &Committee) {
@@ -58,7 +58,10 @@ impl Whereabouts {
         self.expected_to_move.clear();
         for peer in new.seats().ids() {
             let address = self.addresses(old, peer).nth(self.in_use[usize::from(peer)]);
-            let kept = new.addresses(peer).position(|each| Some(each) == address);
+            let is_a_leaver_s =
+                address == new.filed_address(peer) && address != old.filed_address(peer);
+            let kept =
+                new.addresses_to_try(peer).position(|each| Some(each) == address && !is_a_leaver_s);
             self.untold.extend(kept.is_none().then_some(peer));
             self.choose(new, peer, kept.unwrap_or(newest(new, peer)));
         }

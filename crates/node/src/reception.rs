@@ -55,7 +55,7 @@ impl Note {
 
     /// The socket knows only the genesis file's addresses.
     fn post(&self, to: ValidatorId, courier: &Courier, socket: &mut dyn Socket) {
-        for address in courier.succession().current().addresses(to) {
+        for address in courier.succession().current().addresses_to_try(to) {
             socket.send_to(to, address, &self.datagram());
         }
     }

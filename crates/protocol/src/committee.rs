@@ -49,6 +49,8 @@ pub struct Committee {
     seats: Seats,
     /// By seat, oldest first: where its present operator was before its present address.
     former_addresses: Vec<Vec<String>>,
+    /// Those of the genesis file's validators.
+    founding_addresses: Arc<[String]>,
     /// By its digest, the seat of every key that a validator has had. None may serve again.
     used_keys: HashMap<Digest, ValidatorId>,
     /// Has the keys that `used_keys` lacks, and the era up to which it has them.
@@ -166,6 +168,7 @@ impl Committee {
             histories: genesis.histories(),
             era: 0,
             former_addresses: vec![Vec::new(); genesis.validators.len()],
+            founding_addresses: genesis.validators.iter().map(|it| it.address.clone()).collect(),
             used_keys: identities().flat_map(used_keys).collect(),
             register: None,
             signing_keys,
@@ -181,6 +184,21 @@ impl Committee {
     pub fn addresses(&self, validator: ValidatorId) -> impl Iterator<Item = &str> {
         let former = self.former_addresses.get(usize::from(validator)).into_iter().flatten();
         former.chain(self.member(validator).map(|member| &member.address)).map(String::as_str)
+    }
+
+    /// What the genesis file says of a seat, if that is none of [`Self::addresses`]. It is a former
+    /// operator's, unless it was written there because the log has lost a move.
+    pub fn filed_address(&self, validator: ValidatorId) -> Option<&str> {
+        let founding = self.founding_addresses.get(usize::from(validator));
+        let filed = self.genesis.moved.get(&validator).or(founding)?;
+        let is_other =
+            self.seats.contains(validator) && self.addresses(validator).all(|it| it != filed);
+        is_other.then_some(filed)
+    }
+
+    /// Where to seek a validator that is silent, the least likely first.
+    pub fn addresses_to_try(&self, validator: ValidatorId) -> impl Iterator<Item = &str> {
+        self.filed_address(validator).into_iter().chain(self.addresses(validator))
     }
 
     /// `None` unless the seat is occupied.

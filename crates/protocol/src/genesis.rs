@@ -5,6 +5,7 @@ use crate::{
     RulesError, Secret, ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::collections::HashMap;
 use utoipa::ToSchema;
 
@@ -54,6 +55,10 @@ pub struct Genesis {
     /// One for each time that history was given up, oldest first. They are no part of the network's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub anchors: Vec<Anchor>,
+    /// By seat, where to seek a validator whose move the log has lost. No part of any id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub moved: BTreeMap<ValidatorId, String>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +103,7 @@ impl Genesis {
             producers: (0..rules.shards).map(producer).collect(),
             rules,
             anchors: Vec::new(),
+            moved: BTreeMap::new(),
         }
     }
 

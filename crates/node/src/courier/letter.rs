@@ -165,7 +165,7 @@ impl Post<'_> {
             Peer::At(source) => socket.reply(source, datagram),
             // Only the link can tell which of them is true, and it needs both sides in one era.
             Peer::Seat(seat) => {
-                for address in self.known.current().addresses(seat) {
+                for address in self.known.current().addresses_to_try(seat) {
                     socket.send_to(seat, address, datagram);
                 }
             }

@@ -803,3 +803,28 @@ async fn a_newcomer_that_has_arrived_for_a_stuck_motion_arrives_for_another() {
     }
     assert_eq!(soon(seeking).await.unwrap(), Some(4));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_operator_whose_move_was_lost_is_found_where_the_genesis_file_says() {
+    for is_in_list in [true, false] {
+        let mut cluster = Cluster::started(2);
+        cluster.produce(1).await;
+        let (identity, address) = (newcomer(0).identity(), "new:1".into());
+        cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+        cluster.kill(3);
+        assert_eq!(cluster.seek(3, newcomer(0), "new:1").await.unwrap(), Some(3));
+        cluster.start(3, None);
+        pass(30).await;
+        (0..4).for_each(|node| cluster.kill(node));
+        let mut genesis = cluster.committee.genesis().clone();
+        match is_in_list {
+            true => genesis.validators[3].address = "unlogged:1".into(),
+            false => genesis.moved = [(3, "unlogged:1".into())].into(),
+        }
+        cluster.committee = lattice_protocol::Committee::new(genesis).unwrap().into();
+        cluster.machines[3].address = Some("unlogged:1".into());
+        [0, 1, 3].into_iter().for_each(|node| cluster.start(node, None));
+        pass(45).await;
+        cluster.assert_grows(&[0, 1, 3]).await;
+    }
+}

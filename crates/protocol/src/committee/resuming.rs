@@ -54,9 +54,15 @@ impl Committee {
         let seats =
             Seats::among(validators.len() as u16, |seat| validators[usize::from(seat)] != vacant);
         let genesis = Genesis { rules, validators, producers, ..self.genesis.clone() };
-        let histories = self.histories.clone();
-        let mut resumed =
-            Self { histories, era, former_addresses, ..Self::decode(seats, genesis).ok()? };
+        let (histories, founding_addresses) =
+            (self.histories.clone(), self.founding_addresses.clone());
+        let mut resumed = Self {
+            histories,
+            era,
+            former_addresses,
+            founding_addresses,
+            ..Self::decode(seats, genesis).ok()?
+        };
         resumed.rest_on(register);
         Some(resumed)
     }

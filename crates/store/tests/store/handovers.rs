@@ -367,3 +367,11 @@ fn a_copy_is_read_on_past_a_folder_whose_certificates_have_other_lengths() {
     assert_eq!(open_both(&disk, &record).current().era(), u64::from(ERAS));
     assert_eq!(open_both(&Arc::default(), &record).current().era(), u64::from(ERAS));
 }
+
+#[test]
+fn an_address_that_is_mended_in_the_genesis_file_is_tried_although_the_index_has_the_old_one() {
+    let mut mended = WHOLE.first().genesis().clone();
+    mended.validators[0].address = "mended:1".into();
+    let stored = StoredSuccession::open(Committee::new(mended).unwrap().into(), whole_disk());
+    assert!(stored.unwrap().current().addresses_to_try(0).any(|it| it == "mended:1"));
+}
