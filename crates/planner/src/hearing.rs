@@ -33,12 +33,14 @@ pub(crate) fn puts_off(ledger: &Ledger, open: &OpenBlock, unlogged: &Unlogged) -
     let rules = ledger.rules_of(open);
     let vote = |id| unlogged.votes.get(&id).copied().unwrap_or(open.vote(id));
     let refuses = |id| helps_refuse(rules, open, vote(id));
+    let is_partly_staked = || match stakes(ledger, open) {
+        0 => unlogged.has_a_stake,
+        stakes => stakes < rules.backers.into(),
+    };
     Goal::Refuse.ways(rules, open).any(|way| way.prefix(refuses).is_some())
         && ledger.backing_prefix(open, vote).is_none()
         && ledger.bad_backers(open).is_none()
-        && (unlogged.has_a_stake
-            || has_a_stake(ledger, open)
-            || !possible_front(ledger, open, vote).is_empty())
+        && (is_partly_staked() || !possible_front(ledger, open, vote).is_empty())
 }
 
 /// How many more votes against it can make no margin, wherever they lie.
@@ -48,10 +50,10 @@ pub(crate) fn harmless_votes(ledger: &Ledger, open: &OpenBlock) -> usize {
     rules.majority().min(rejecting_margin(rules).into()).saturating_sub(against + 1)
 }
 
-/// Whether a plain report vouches for it.
-fn has_a_stake(ledger: &Ledger, open: &OpenBlock) -> bool {
+/// How many plain reports vouch for it.
+fn stakes(ledger: &Ledger, open: &OpenBlock) -> usize {
     let vouches = |id| open.vote(id) == Vote::Quick && ledger.validator(id).may_vouch();
-    open.evidence.iter().any(|report| vouches(report.validator))
+    open.evidence.iter().filter(|report| vouches(report.validator)).count()
 }
 
 /// The front that would back the block, if the silent in its sample all vouched.

@@ -65,3 +65,16 @@ fn a_backer_or_an_objection_that_does_not_come_leaves_the_block_half_of_its_minu
         assert_eq!(net.net.ledger.verdict_count(), 1);
     }
 }
+
+#[test]
+fn no_refusal_waits_for_liars_who_have_vouched_and_back_another_block() {
+    let (mut net, first, order) = bad_block();
+    let liars = &order[100..103];
+    let second = net.act(Net::submit);
+    for block in [first, second] {
+        net.report(liars, block, valid(400));
+        let front = &net.net.silent(block)[..45];
+        offer_passes(&mut net, front, block);
+    }
+    assert_eq!((net.net.ledger.verdict_count(), &net.net.open(first).backers[..]), (1, liars));
+}
