@@ -14,4 +14,7 @@ Each such dispute benches three, so a third can cause 100 in an hour. The leader
 
 **Cost.** A third can open those 100 disputes when it likes, where it had to wait for orders that drew it. They end within their blocks' minute, as in any storm.
 
+**A bug of this fix.** Leaders then held a refusal back for vouchers who already backed another block. A flood among five validators waited 111 s to over 180 s on six seeds, against 121 to 165 s before.
+It is now 124 to 164 s: `no_refusal_waits_for_liars_who_have_vouched…`. I first blamed other changes, since my control had switched off the new rule and not restored the deleted one.
+
 **Still open.** One or two vouches back nothing, and a lying leader can log a refusal before the vouches.

@@ -6,7 +6,7 @@ Each of these has more work than its lanes can do in a minute. Figures are simul
 |---|---|---|---|
 | `a_flood_keeps_the_minute…`: 270 runaway blocks in 90 s among 90 validators | A refusal takes 33 runs of 1.4 s. That is 125 s of all lanes, and the other shards need 5 s. Shards' places allow 8 + 90 ÷ 5 of each one's 45 blocks in that time, and the rest take 95 s more | 115 s | 130 s |
 | `the_backlog_of_a_long_outage…`: 300 blocks for the slowest 60 of 90 | 32 runs of about 0.5 s each are over 90 s of those lanes, while new blocks take a third of them: about 140 s | 180 s | 200 s |
-| `a_flood_across_a_vacating…`: 240 backed bad blocks in a minute, for five validators | Three or four runs of 0.8 s each are about 135 s | From 111 s to over the simulation's own bound, on six seeds | That one |
+| `a_flood_across_a_vacating…`: 240 backed bad blocks in a minute, for five validators | Three or four runs of 0.8 s each are about 135 s | 124 to 164 s on six seeds | 180 s, the simulation's own |
 | 100 overlong blocks a minute among 90 | Their classes alone take 84% of all lanes, and more than all of the slower ones. That is three times the envelope's blocks for each lane | Late on 3 of 96 seeds, and 5 before | No test |
 
 In the first, the places are a choice. The lanes alone would need 40 s after the flood's end, but only by making the other shards wait too.
