@@ -11,6 +11,8 @@
 | Ask a sample | Only a third need be honest and know of a final batch, so the sample's first two-thirds can miss it |
 | Ask at once, and pay 2 ms for each peer asked | Taken. A node sends 500 questions a second at most, as a large network's always could |
 
+The case now takes 1.8 s.
+
 **Open.** A question needs two-thirds of the validators, so a poller gets 50 answers a minute among 900. That is enough for 40 shards, and not for 341
 (`known_issue_a_poller_of_many_shards…`). These figures are from the unit test, without delays.
 

@@ -9,6 +9,6 @@ laggard next in turn, whatever its timing. For the same reason, the proof almost
 
 **Fix.** An upstream that lags or is down gets two polls at once, and the first answer counts. A proof that was no news is sent a second time. The random rest stays.
 
-**Cost.** Twice the requests to such an upstream.
+**Cost.** Twice the requests to such an upstream. The case now takes 11 and 29 s in two runs on a crowded machine. A submission that the proxy gives to the laggard still waits there for 5 s.
 
 **Test.** `behind_a_proxy_the_polls_get_past_a_laggard_and_the_proofs_reach_it` failed with the random rest alone.
