@@ -155,3 +155,11 @@ async fn a_node_takes_the_history_for_lost_only_if_a_peer_lacks_it_too() {
         pass(1).await;
     }
 }
+
+/// Nothing is left that shows the network's tree to begin with the backup's.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it stays behind")]
+async fn known_issue_a_backup_s_node_catches_up_though_all_hashes_after_it_are_lost() {
+    let (cluster, _) = restored_from_a_backup(BOTH, 10_000, 7).await;
+    assert!(cluster.node(0).is_ready(), "it stays behind");
+}
