@@ -90,7 +90,7 @@ fn shards_and_stakes_change_while_a_node_is_killed_at_each_handover() {
     let codes: Vec<_> = printed.lines().filter_map(|line| line.strip_prefix("exit ")).collect();
     assert_eq!(codes, ["0", "2", "2", "2", "0", "2", "2"], "{printed}");
     for expected in [
-        "shard 0, slot 2: the shard has been retired",
+        "produced for shard 0, which has been retired",
         "a new shard must have the next number, which is 2",
         "these changes have passed already",
         "produces for shards [1]",
