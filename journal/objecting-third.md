@@ -51,6 +51,7 @@ And a fixed limit is too high wherever undisputed blocks nearly fill the lanes, 
 
 - A withholder's false objection in a flood costs it no stake. It is counted as outvoted (N7). One that keeps objecting is slashed in its turn, about one a second.
 - The rule cannot tell a withholder from other software that has just begun to report. Its first report ends the doubt.
+- In [a sudden flood](sudden-flood.md) a checker that does its work can lose its dispute after all.
 - One more number for each validator in the hashed state.
 
 ## What stays late
@@ -59,6 +60,7 @@ A third that objects **and reports** keeps all its disputes, and one report in a
 With every lane at work, 299 disputes of 600 runs take 66 s at 0.37 s a run, and 143 s at 0.8 s. Less the 45 s in which they open, the first keeps the minute and the second cannot.
 `known_issue_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports` shows it, with a bound of 120 s.
 A third that sends one report each and withholds the rest brings the 203 s back. No scenario can express that, so it was not run.
+`known_issue_a_flood_denies_a_dispute_to_an_objector_who_reports_once…` shows the ledger's part.
 
 `objectors-2000` is of this kind. Its 666 disputes of 1,340 runs are 149 s of all lanes, and open within about 105 s. The lanes took 161 s for them and the other blocks, so it runs at 94% of their limit.
 It was still late on 1 of 8 seeds, at 63.8 s, though its p99 was 54 s. Disputes went in the order of their opening, so a block whose class had taken 10 s longer lost them for good.

@@ -209,3 +209,43 @@ fn an_objection_that_a_flood_denies_its_dispute_gets_no_block_accepted_without_a
     net.read_all(&Vec::from_iter(last), block, valid(400));
     assert_eq!(net.open(block).class, None);
 }
+
+/// Each of the first 49 of 150 objects to a block of 400 ms, all in one height. By the next, each
+/// of them has reported on the first block.
+fn sudden_flood() -> (Net, Vec<BlockRef>) {
+    let mut net = Net::new(150, 1, 4);
+    let blocks = Vec::from_iter((0..49).map(|_| net.submit()));
+    let votes = |(opener, &block)| {
+        let readings = (49..150).map(move |by| read(by, block, valid(400)));
+        readings.chain([report(opener, block, timeout())])
+    };
+    net.log(&Vec::from_iter((0..).zip(&blocks).flat_map(votes)));
+    net.report_all(&Vec::from_iter(1..49), blocks[0], valid(400).guarded());
+    (net, blocks)
+}
+
+/// Waiting for their reports makes blocks late beside objectors who never send one.
+#[test]
+#[should_panic(expected = "accepted over a working checker's timeout")]
+fn known_issue_a_checker_who_has_had_no_time_to_help_in_a_flood_keeps_its_dispute() {
+    let (net, blocks) = sudden_flood();
+    assert!((0..49).all(|objector| net.open(blocks[0]).has_reported(objector)));
+    let disputes = net.ledger.disputes().count();
+    assert!(disputes >= 18, "only {disputes} disputes opened");
+    assert_eq!(disputes, blocks.len(), "accepted over a working checker's timeout");
+}
+
+/// A slow machine can show no more than one report either.
+#[test]
+#[should_panic(expected = "one report bought a withholder its dispute")]
+fn known_issue_a_flood_denies_a_dispute_to_an_objector_who_reports_once_and_withholds_the_rest() {
+    let (mut net, blocks, withholder) = flood(45, 1);
+    net.report_all(&[withholder], blocks[0], valid(400).guarded());
+    for &block in &blocks[1..11] {
+        let others = net.unreported(block).into_iter().filter(|&id| id != withholder);
+        net.report_all(&Vec::from_iter(others), block, valid(400).guarded());
+    }
+    net.wait(20);
+    assert_eq!((net.ledger.verdict_count(), net.ledger.disputes().count()), (10, 35));
+    assert!(!gets_a_dispute(&mut net, withholder), "one report bought a withholder its dispute");
+}
