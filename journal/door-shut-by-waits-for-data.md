@@ -12,6 +12,6 @@
 | One that takes 29 s | 60 s | 54 s |
 | One that hangs | 74 s | 32 s |
 
-**Test.** `so_they_do_on_one_that_hangs_or_nearly_does`.
+**Test.** `so_they_do_on_one_that_hangs_or_nearly_does`. It still passes now that the scouts are undone.
 
 **Cost.** A lane that does run long, unanswered blocks behind a missing one is thought to be freer than it is.

@@ -35,4 +35,4 @@ One real run with it took about 68 s on an overloaded host. It was left out at f
 
 **Cost.** A missing block behind a queue is rejected up to 20 s later. A node can have 160 fetches under way for 40 shards, where it had 72.
 
-**Left** until [the scouts](scouts-for-swamped-stores.md). A store whose requests share a line, and whose first four take over 20 s, looks like one that hangs, and a burst on it is rejected. All shards together can swamp a line in the same way. A burst of 24 blocks at 20 s takes 61 s.
+**Left**, since [the scouts](scouts-for-swamped-stores.md) were undone. A store whose requests share a line, and whose first four take over 20 s, looks like one that hangs, and a burst on it is rejected. All shards together can swamp a line in the same way. A burst of 24 blocks at 20 s takes 61 s.

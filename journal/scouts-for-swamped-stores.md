@@ -1,5 +1,7 @@
 # A swamped store looked like one that hangs, and the reverse
 
+The fix below was [undone](#why-it-was-undone), so the bug is open.
+
 **Found by** a sweep of stores in log time, and by a tester (a model that wrote none of the code) on real nodes.
 
 **How it showed.** Where requests share a line and each needs 7 s of it, a burst of 12 good blocks was rejected. A store that served four of 12 and then went silent had the rest rejected after 100 s, against 33 s on 0.5.0.
@@ -29,7 +31,7 @@ The longest wait in seconds, in log time with the real ledger and planner. X is 
 | In turn, 15 s each | Burst of 12 | X | 181 |
 | Three requests a second | 40 shards for 3 minutes | Not run | 254 |
 
-On four real nodes, the tester's silent store now has its blocks rejected after 52 s. A burst of 20 on a shared line of 7 s each was accepted whole within 210 s.
+On four real nodes, the tester's silent store had its blocks rejected after 52 s. A burst of 20 on a shared line of 7 s each was accepted whole within 210 s.
 With 38 of 40 shards at 22 s, all 1,520 blocks were accepted within 30 s. With those hanging, all were rejected within 54 s. The last three are one run each.
 
 **What failed.**
@@ -42,12 +44,31 @@ With 38 of 40 shards at 22 s, all 1,520 blocks were accepted within 30 s. With t
 | A new scout whenever the last one's block was decided | 65 s, since others' passes end it a moment before it fails |
 | Each shard judged by itself | X for 40 shards on one store. Over 64 fetches now always call for a scout, which stays out for a minute while two shards show swamping |
 
-**Tests.** `crates/execution/src/data/tests.rs`, above all `nor_does_one_that_needs_over_20_s_for_its_first_four`, `a_store_that_falls_silent_within_a_burst_makes_no_verdict_late` and `forty_shards_that_overload_one_store_lose_no_block`.
+**Tests.** Six in `crates/execution/src/data/tests.rs` passed only with it, and are now expected to fail: `every_burst_on_any_store…`, `so_is_a_burst_of_over_two…`, `nor_does_one_that_needs_over_20_s…`, `a_store_that_falls_silent…`, `those_who_are_asked_after…` and `forty_shards_that_overload…`.
 
 **Cost.** The rows that rose. A shard's new blocks wait up to 22 s while its scout is out. A store that is swamped loses 30 s of work, again a minute later, and then every three minutes.
 
-**Left.**
+**Left even with it.**
 
 - A store that may take 29 s needs 30 s for the whole crowd, and a missing block must be passed on by about 55 s. So a scout cannot have over 25 s, and some slow line will always look like one that hangs. Here that is a shared line on which one request takes over 8 s. Such a store cannot keep up with a block every 6 s.
 - The door does not know of stores. A backlog that waits in the ledger for five minutes is rejected as `unchecked`.
 - With a third down, stand-ins are asked after 20 to 40 s, and then need their own 30 s.
+
+## Why it was undone
+
+A second tester (a model that wrote none of the code) found four bugs that it had caused, on four real nodes. Two reject good blocks in plain use, which is worse than what it mended.
+
+| Story | Before | With scouts | Undone | Cause |
+|---|---|---|---|---|
+| One download hangs, and 14 blocks follow on a shared line of 0.7 s each | None rejected | All rejected | None, in two runs | For 40 s after a silence there was no limit and no scout |
+| A blocking client fetches 20 blocks on a shared line of 1.2 s each | 0 to 1 rejected in three runs (14 on 0.5.0) | All rejected | 0, 1 and 4 | By reading: blocked fetches cannot be cancelled, so the scout was never alone |
+| A block hangs after a stall has ended | 31 s | 91 s | 31 s | The stall's end looked like swamping, so the next scout stayed out for a minute |
+| A store takes 13 s, and stalls once for 22 s | Three rejected | Up to 113 s | Three rejected | The number of places was rounded down, and could not rise from one |
+
+The sweeps had missed them. Every simulated fetch could be cancelled, and no simulated store ever recovered. The second row has no small remedy, since the experiment needs the other fetches to stop.
+What is left of it has the test `a_blocking_client_loses_none…`, which is expected to fail. The last row's rejections have no test.
+
+[The patch](scouts-for-swamped-stores.patch) puts the scouts back. The [one instance of a source](one-instance-of-a-source.md) and the planner's fix stay.
+
+That tester also found that an outage behind a blocking client reopens the source at 35 s, which begins all tries anew. Rejections took up to 88 s with the scouts, and 59.9 and 60.1 s in two runs without.
+In log time they take 61 s (`an_outage_behind_a_blocking_client…`), and under 60 s if lost tries count. That is no fix, since good blocks that waited behind a stuck lock would lose their tries too.

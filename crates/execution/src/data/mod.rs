@@ -11,7 +11,6 @@ mod isolated;
 mod need;
 mod places;
 mod process;
-mod scouts;
 mod stock;
 #[cfg(test)]
 mod tests;

@@ -1,18 +1,16 @@
 //! One block's data: whether it is wanted, and whether the source has had its time to bring it.
 
-use super::{places::Shard, scouts::Traffic};
+use super::places::Shard;
 use crate::job::{DATA_DUE_US, FEWEST_TRIES, back_off_us, data_due_us, overdue_before_us};
 use lattice_ledger::{Ledger, OpenBlock, Vote};
 use lattice_planner::{Duty, Priority};
-use lattice_protocol::{BlockRef, Digest, ValidatorId};
+use lattice_protocol::{Digest, ValidatorId};
 
 const STALLED_AFTER_US: u64 = 10_000_000;
 /// A pass that comes this long after the data was due still leaves the block its minute.
 const LATEST_PASS_US: u64 = 20_000_000;
 /// A validator that is asked with less than this left cannot save the minute.
 const LEAST_WAIT_US: u64 = 10_000_000;
-/// The same for a block that is written off.
-const GLANCE_US: u64 = 3_000_000;
 
 /// What the node's own troubles do to a fetch. None of that time is the source's.
 pub(super) enum Progress {
@@ -38,26 +36,17 @@ pub(super) struct Need {
     /// Whether it is fetched even for a duty that waits for spare time.
     is_worth_hedging: bool,
     /// More have run it than it takes to back it.
-    pub is_to_be_had: bool,
-    /// Its minute is ending, and most of its first validators have tried in vain. That is a random
-    /// sample, so those who are asked now need not repeat their whole wait.
-    pub is_written_off: bool,
+    is_to_be_had: bool,
     /// Since when it has been wanted.
     wanted_us: Option<u64>,
-    /// A block that only waits for a place is not missing.
-    pub tried: Option<Tried>,
+    /// For how long the source has been tried. A block that only waits for a place is not missing.
+    tried_us: Option<u64>,
     is_held_up: bool,
+    /// Its shard has had more fetches than places in that time.
+    was_crowded: bool,
     rests_until_us: u64,
     /// When a try last failed, once there have been enough to give up after.
     exhausted_us: Option<u64>,
-}
-
-/// For how long the source has been tried.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Tried {
-    pub time_us: u64,
-    /// The same, with each moment divided among its shard's fetches.
-    pub share_us: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -72,17 +61,8 @@ pub(super) enum State {
 }
 
 impl Need {
-    pub fn let_pass(&mut self, block: BlockRef, time_us: u64, shard: &mut Shard) {
-        let fetches = if self.has_place() { shard.taken.max(1) } else { 1 };
-        let scouted = shard.scout.as_mut().filter(|it| it.block == block).map(|it| &mut it.tried);
-        for tried in self.tried.iter_mut().chain(scouted).filter(|_| !self.is_held_up) {
-            tried.time_us += time_us;
-            tried.share_us += time_us / fetches as u64;
-        }
-    }
-
-    fn was_tried_for(&self, time_us: u64) -> bool {
-        self.tried.is_some_and(|tried| tried.time_us >= time_us)
+    pub fn let_pass(&mut self, time_us: u64) {
+        self.tried_us = self.tried_us.map(|us| if self.is_held_up { us } else { us + time_us });
     }
 
     pub fn follow(&mut self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) {
@@ -100,12 +80,8 @@ impl Need {
         // a slow producer is the cause, a fetch by each would slow it until none got the data.
         let is_stalled = ledger.now_us() >= open.logged_us + STALLED_AFTER_US;
         let mut front = open.order.validators.iter().take(2 * open.sample(rules).len());
-        let passes = front.clone().filter(|&&id| open.vote(id) == Vote::Unable).count();
-        let is_ending = ledger.now_us() >= open.logged_us + DATA_DUE_US + LEAST_WAIT_US;
-        self.is_written_off = is_ending && 2 * passes > front.len() && !self.is_to_be_had;
-        self.is_worth_hedging = self.is_written_off
-            || open.count_votes(Vote::is_cast) > 0
-            || (is_stalled && front.any(|&id| id == me));
+        self.is_worth_hedging =
+            open.count_votes(Vote::is_cast) > 0 || (is_stalled && front.any(|&id| id == me));
     }
 
     pub fn is_wanted_for(&self, duty: &Duty) -> bool {
@@ -128,47 +104,33 @@ impl Need {
             return false;
         }
         if !self.is_wanted_for(duty) {
-            self.wanted_us = None;
-            self.forget_tries();
+            (self.wanted_us, self.tried_us) = (None, None);
             return false;
         }
-        self.wanted_us.get_or_insert(now_us);
+        let wanted_us = *self.wanted_us.get_or_insert(now_us);
         if now_us < self.rests_until_us {
             return false;
         }
-        let needs_no_place = self.is_written_off && !self.was_tried_for(GLANCE_US);
-        self.is_held_up = !(is_free
-            && (needs_no_place || shard.try_take(duty.reference, duty.logged_us, now_us)));
+        self.is_held_up = !(is_free && shard.try_take(wanted_us, now_us));
         if !self.is_held_up {
-            self.tried.get_or_insert_default();
+            self.was_crowded &= self.tried_us.is_some();
+            self.tried_us.get_or_insert(0);
             self.state = State::Fetching { began_us: now_us };
         }
         !self.is_held_up
-    }
-
-    /// Whether it leaves the store to another block's scout. One that is well into its time does not,
-    /// since its minute has no room for another.
-    pub fn makes_way(&mut self, block: BlockRef, shard: &Shard) -> bool {
-        if self.is_written_off || shard.scout.is_none_or(|scout| scout.block == block) {
-            return false;
-        }
-        if !self.was_tried_for(LEAST_WAIT_US) {
-            (self.wanted_us, self.tried) = (None, None);
-        }
-        self.tried.is_none() || self.was_tried_for(DATA_DUE_US)
     }
 
     pub fn note_progress(&mut self, progress: Progress) {
         match progress {
             Progress::HeldUp => self.is_held_up = true,
             Progress::Asked => self.is_held_up = false,
-            Progress::Lost => (self.tried, self.is_held_up) = (Some(Tried::default()), true),
+            Progress::Lost => (self.tried_us, self.is_held_up) = (Some(0), true),
         }
     }
 
     pub fn note_error(&mut self, now_us: u64) {
         self.rests_until_us = now_us + back_off_us(self.errors);
-        (self.errors, self.is_held_up) = (self.errors + 1, false);
+        self.errors += 1;
         self.exhausted_us = (self.errors >= FEWEST_TRIES).then_some(now_us);
     }
 
@@ -177,44 +139,52 @@ impl Need {
         self.is_doubted = true;
         if self.state == State::Held {
             (self.state, self.errors) = (State::Lacking, 0);
-            self.wanted_us = None;
             self.forget_tries();
         }
     }
 
-    /// One that is under way counts from now on.
-    pub fn forget_tries(&mut self) {
-        self.exhausted_us = None;
-        self.tried = self.has_place().then(Tried::default);
+    fn forget_tries(&mut self) {
+        (self.wanted_us, self.tried_us, self.exhausted_us) = (None, None, None);
     }
 
-    pub fn has_had_its_time(
-        &self,
+    /// Whether the validator may say that it lacks the data. If its own fetches may have swamped a source
+    /// that works, the tries so far are forgotten instead.
+    pub fn gives_up(
+        &mut self,
         duty: &Duty,
-        (shard, traffic): (&Shard, Traffic),
+        shard: &mut Shard,
         now_us: u64,
         height_us: u64,
     ) -> bool {
+        self.was_crowded |= self.has_place() && shard.is_crowded();
+        if !self.has_had_its_time(duty, height_us, shard.latest_fetch_us) {
+            return false;
+        }
+        shard.is_being_served &= self.was_crowded;
+        let is_excused = shard.is_being_served;
+        if is_excused {
+            shard.note_swamping(now_us);
+            self.forget_tries();
+        }
+        !is_excused
+    }
+
+    fn has_had_its_time(&self, duty: &Duty, height_us: u64, usual_us: u64) -> bool {
         let due_us = data_due_us(height_us);
         // Those who stand in for the dead are asked late, and a missing block needs their passes too.
         // That, or slow heights, cuts the wait short only if it saves the minute, and nothing says that
         // the data will come.
         let last_us = duty.logged_us + due_us + LATEST_PASS_US;
         let left_us = last_us.saturating_sub(self.wanted_us.unwrap_or(0));
-        let may_come = self.is_to_be_had
-            || shard.latest.was_slow()
-            || shard.is_swamped(now_us)
-            || traffic == Traffic::Congested;
-        let may_hurry = left_us >= LEAST_WAIT_US && !may_come;
+        let may_hurry = left_us >= LEAST_WAIT_US && !self.is_to_be_had;
         let wait_us = if may_hurry {
-            left_us.min(due_us).max(shard.latest.time_us * 3 / 2).min(DATA_DUE_US)
+            left_us.min(due_us).max(usual_us * 3 / 2).min(DATA_DUE_US)
         } else {
             DATA_DUE_US
         };
         let was_overdue = |at_us| duty.logged_us < overdue_before_us(at_us, height_us);
-        self.was_tried_for(wait_us)
-            || self.exhausted_us.is_some_and(was_overdue)
-            || (self.is_written_off && now_us >= last_us && self.was_tried_for(GLANCE_US))
+        self.state != State::Held
+            && (self.tried_us >= Some(wait_us) || self.exhausted_us.is_some_and(was_overdue))
     }
 
     /// Whether others have run it, while it was wanted here in vain.

@@ -3,7 +3,6 @@
 use super::{
     need::{Need, Progress, State},
     places::Places,
-    scouts::{Awaited, Traffic, hopeless},
 };
 use crate::{Fault, LaneFigures, job::DATA_DUE_US, team::SILENCES_SHOWN};
 use lattice_ledger::Ledger;
@@ -77,7 +76,7 @@ impl Stock {
             if need.state == State::Held {
                 return need.has_duty || need.is_open;
             }
-            need.let_pass(*block, now_us - self.now_us, self.places.of(block.shard));
+            need.let_pass(now_us - self.now_us);
             open.into_iter().for_each(|open| need.follow(ledger, open, self.me));
             if had_duty && !need.has_duty && need.is_missed() {
                 drought.misses += 1;
@@ -111,28 +110,16 @@ impl Stock {
 
     pub fn note_progress(&mut self, block: BlockRef, progress: Progress) {
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
-        if let Progress::Lost = progress {
-            self.places.of(block.shard).scout.take_if(|scout| scout.block == block);
-        }
         need.note_progress(progress);
     }
 
     pub fn note_fetch(&mut self, block: BlockRef, outcome: Result<(), String>, time_us: u64) {
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
-        let (has_come, was_scout) = (outcome.is_ok(), self.places.of(block.shard).is_scout(block));
         match (outcome, std::mem::take(&mut need.state)) {
             (Ok(()), state) => {
                 // A second fetch mostly finds the copy there, and shows no speed.
-                if let (State::Fetching { began_us }, false) =
-                    (state, need.is_doubted && !was_scout)
-                {
-                    let share_us = need.tried.unwrap_or_default().share_us;
-                    self.places.of(block.shard).note_success(
-                        block,
-                        began_us,
-                        share_us,
-                        self.now_us,
-                    );
+                if let (State::Fetching { began_us }, false) = (state, need.is_doubted) {
+                    self.places.of(block.shard).note_success(began_us, self.now_us);
                 }
                 (need.state, need.is_doubted, self.drought) = (State::Held, false, <_>::default());
                 self.figures.fetched += 1;
@@ -149,14 +136,6 @@ impl Stock {
                 self.figures.fetch_errors += 1;
             }
         }
-        let shard = self.places.of(block.shard);
-        for (_, need) in self.needs.iter_mut().filter(|it| has_come && it.0.shard == block.shard) {
-            if was_scout {
-                need.forget_tries();
-            } else if let Some(tried) = need.tried.as_mut().filter(|_| shard.latest.was_slow()) {
-                tried.share_us = 0;
-            }
-        }
     }
 
     pub fn note_release(&mut self) {
@@ -166,11 +145,9 @@ impl Stock {
     /// Call it after each of the above.
     pub fn actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
-        let under_way = self.needs.iter().filter(|(_, need)| need.has_place());
-        self.places.count(under_way.map(|(block, _)| block.shard));
+        self.cancel(&mut actions);
         // First, so that fetches which have swamped the source do not all begin again.
         self.pass_on_the_hopeless(&mut actions);
-        self.cancel(&mut actions);
         self.begin(&mut actions);
         if self.releasing.is_none() {
             let is_due = |us: &u64| self.now_us >= us + KEPT_FOR_US;
@@ -182,10 +159,8 @@ impl Stock {
     }
 
     fn cancel(&mut self, actions: &mut Vec<Action>) {
-        for (&block, need) in &mut self.needs {
-            let is_wanted = need.has_duty || self.drought.is_trial(block);
-            let makes_way = need.makes_way(block, self.places.of(block.shard));
-            if matches!(need.state, State::Fetching { .. }) && (makes_way || !is_wanted) {
+        for (&block, need) in self.needs.iter_mut().filter(|(_, need)| !need.has_duty) {
+            if matches!(need.state, State::Fetching { .. }) && !self.drought.is_trial(block) {
                 need.state = State::Cancelled;
                 actions.push(Action::Cancel(block));
             }
@@ -193,6 +168,8 @@ impl Stock {
     }
 
     fn begin(&mut self, actions: &mut Vec<Action>) {
+        let under_way = self.needs.iter().filter(|(_, need)| need.has_place());
+        self.places.count(under_way.map(|(block, _)| block.shard));
         // Blocks that keep failing must not keep their shard's others from a first try.
         let mut duties = Vec::from_iter(&self.agenda.duties);
         duties.sort_by_key(|duty| self.needs[&duty.reference].errors);
@@ -205,45 +182,26 @@ impl Stock {
                 actions.push(Action::Fetch { block: duty.block, holders });
             }
         }
+        self.places.forget_ended_backlogs(self.now_us);
     }
 
     fn pass_on_the_hopeless(&mut self, actions: &mut Vec<Action>) {
-        let (mut awaited, mut passed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        let traffic = Traffic::of(&self.places, self.now_us);
         // No one waits for a head start.
         for duty in self.agenda.duties.iter().filter(|duty| duty.kind != DutyKind::HeadStart) {
-            let need = &self.needs[&duty.reference];
+            let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
             // A block that it has read needs the data only if a lane has to run it again.
             let is_awaited = need.is_open && (duty.logged.is_none() || need.is_doubted);
+            let shard = self.places.of(duty.block.shard);
             if is_awaited
                 && !need.has_passed
-                && need.state != State::Held
-                && let Some(tried) = need.tried
+                && need.gives_up(duty, shard, self.now_us, self.agenda.height_us)
             {
-                let shard = self.places.of(duty.block.shard);
-                let is_overdue = need.has_had_its_time(
-                    duty,
-                    (shard, traffic),
-                    self.now_us,
-                    self.agenda.height_us,
-                );
-                awaited.entry(duty.block.shard).or_default().push(Awaited {
-                    block: duty.reference,
-                    need,
-                    tried,
-                    is_overdue,
-                });
+                let BlockRef { shard, slot, .. } = duty.reference;
+                tracing::warn!(shard, slot, "passing on a block, since its data has not come");
+                need.has_passed = true;
+                self.figures.withheld += 1;
+                actions.push(Action::Pass(duty.reference));
             }
-        }
-        for (id, shard) in &mut self.places.0 {
-            let awaited = awaited.get(id).map_or(&[][..], Vec::as_slice);
-            passed.extend(hopeless(shard, awaited, traffic, (self.me, self.now_us)));
-        }
-        for block @ BlockRef { shard, slot, .. } in passed {
-            tracing::warn!(shard, slot, "passing on a block, since its data has not come");
-            self.needs.get_mut(&block).expect("each duty has one").has_passed = true;
-            self.figures.withheld += 1;
-            actions.push(Action::Pass(block));
         }
     }
 

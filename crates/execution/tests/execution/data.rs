@@ -283,7 +283,7 @@ fn a_block_that_waits_in_a_moving_line_is_not_missing() {
     let mut me = Validator::of_four();
     let blocks = Vec::from_iter((0..5).map(|slot| me.submit(block(0, slot))));
     let fetches = [(); 4].map(|()| me.fetch());
-    me.wait(9);
+    me.wait(19);
     fetches.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
     let _last = me.fetch();
     me.wait(29);
@@ -403,7 +403,7 @@ fn a_good_block_behind_many_that_hang_is_fetched_before_it_is_due() {
     me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
     (0..40).for_each(|slot| _ = me.submit(block(0, slot)));
     let mut fetches = Vec::from_iter((0..4).map(|_| me.fetch()));
-    me.wait(9);
+    me.wait(19);
     me.assert_quiet();
     me.wait(1);
     fetches.extend((4..40).map(|_| me.fetch()));

@@ -1,0 +1,100 @@
+//! The stock together with the calls of a source whose client blocks its threads.
+
+use super::{
+    super::{
+        call::{Call, Cancel, Subject},
+        errands::{Errand, Errands},
+        process,
+    },
+    *,
+};
+use lattice_protocol::Entry;
+use std::{collections::BTreeMap, sync::mpsc, time::Duration};
+
+/// Like [`longest_wait_s`], but no fetch can be cancelled, and blocks are logged as they come.
+fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
+    let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
+    let mut validators = [0, 1, 2, 3]
+        .map(|id| (id, Stock::new(id), Errands::default(), Vec::new(), BTreeMap::new()));
+    let ((told, progress), (answered, answers)) = (mpsc::channel(), mpsc::channel());
+    let (mut entries, mut open, mut longest_s) = (Vec::new(), BTreeMap::new(), 0);
+    for now_s in 0..300 {
+        for block in blocks(now_s) {
+            open.insert(block.reference(), now_s);
+            entries.push(Entry::Block(signed(block)));
+        }
+        let effects = net.after(1_000_000, &std::mem::take(&mut entries));
+        planner.follow(&net.ledger, &effects);
+        for verdict in &effects.verdicts {
+            longest_s = longest_s.max(now_s - open.remove(&verdict.block()).unwrap());
+        }
+        for (id, stock, errands, requests, calls) in &mut validators {
+            stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
+            errands.let_pass(Duration::from_secs(1));
+            for action in stock.actions() {
+                match action {
+                    Action::Fetch { block, holders } => {
+                        let (told, answered) = (told.clone(), answered.clone());
+                        let ((wish, cancel), reference) = (Cancel::new(), block.reference());
+                        errands.add(Errand {
+                            subject: Subject { block: Some(reference), salt: block.salt },
+                            call: Call::Fetch(block, holders),
+                            cancel,
+                            tell: Box::new(move |it| _ = told.send((reference, it))),
+                            then: Box::new(move |it| _ = answered.send((reference, it, wish))),
+                        });
+                    }
+                    Action::Cancel(_) => {}
+                    Action::Pass(block) => {
+                        assert!(store.hangs_on(block), "a good block is passed on at {now_s} s");
+                        entries.push(unable(*id, block));
+                    }
+                    Action::Release(_) => stock.note_release(),
+                }
+            }
+            let asked = errands.requests(|_| true).unwrap_or_else(|_| {
+                requests.clear();
+                errands.note_end(false);
+                errands.note_opening(Duration::from_secs(1));
+                Vec::new()
+            });
+            for request in asked {
+                let process::Request::Make(call, Call::Fetch(block, _)) = request else { continue };
+                errands.note_work(call, Some(1));
+                calls.insert((block.reference(), now_s), call);
+                requests.push(Request { block: block.reference(), began_s: now_s, served: 0.0 });
+            }
+            store.serve_for_a_second(requests);
+            for ended in requests.extract_if(.., |it| it.served >= 1.0) {
+                errands.note_outcome(calls[&(ended.block, ended.began_s)], Ok(()));
+            }
+            progress.try_iter().for_each(|(block, it)| stock.note_progress(block, it));
+            answers.try_iter().for_each(|(block, it, _)| stock.note_fetch(block, it.map(drop), 0));
+            let ready = stock.ready_agenda().duties.into_iter();
+            entries.extend(ready.map(|duty| read(*id, duty.reference, valid(20))));
+        }
+    }
+    assert!(open.is_empty(), "{} blocks are still open: {store:?}", open.len());
+    longest_s
+}
+
+/// It looks like a call that hangs under a lock. So the source is opened again, and all tries begin anew.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_an_outage_behind_a_blocking_client_makes_no_rejection_late() {
+    let wait_s = longest_blocking_wait_s(Store::FallingSilent(1), |now_s| {
+        let shards = (0..16).filter(|_| now_s % 6 == 0 && now_s < 60);
+        Vec::from_iter(shards.map(|shard| block(shard, 3 + now_s as u32 / 6)))
+    });
+    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a rejection is late: {wait_s} s");
+}
+
+/// Fetches that have been given up keep their share of the line, so the second tries fail too.
+#[test]
+#[should_panic(expected = "a good block is passed on")]
+fn known_issue_a_blocking_client_loses_none_of_a_burst_on_a_shared_line() {
+    longest_blocking_wait_s(Store::SharingALine(5), |now_s| {
+        Vec::from_iter((0..20).filter(|_| now_s == 0).map(|slot| block(0, slot)))
+    });
+}
