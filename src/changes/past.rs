@@ -77,19 +77,56 @@ impl Network {
     /// Whether these changes have passed together, and no later one has undone any.
     pub fn has_made(&self, changes: &[Change]) -> bool {
         let made = self.succession.handovers().iter().flat_map(|it| &it.changes);
-        let passed = Vec::from_iter(made.chain(self.coming_changes()));
-        let subjects = Vec::from_iter(changes.iter().flat_map(subjects_of));
-        // A command does not say which revision of a stake it means.
-        let as_stated = |change: &Change| {
-            change
-                .stake()
-                .map_or_else(|| change.clone(), |it| StakeChange { revision: 0, ..it }.into())
-        };
-        let is_same =
-            |run: &[&Change]| run.iter().copied().map(as_stated).eq(changes.iter().map(as_stated));
-        passed.windows(changes.len().max(1)).rposition(is_same).is_some_and(|at| {
-            let mut later = passed[at + changes.len()..].iter().copied().flat_map(subjects_of);
-            !later.any(|subject| subjects.contains(&subject))
-        })
+        stand_among(changes, &Vec::from_iter(made.chain(self.coming_changes())))
+    }
+}
+
+fn stand_among(changes: &[Change], passed: &[&Change]) -> bool {
+    // A command does not say which revision of a stake it means.
+    let as_stated = |change: &Change| {
+        change.stake().map_or_else(|| change.clone(), |it| StakeChange { revision: 0, ..it }.into())
+    };
+    let is_same =
+        |run: &[&Change]| run.iter().copied().map(as_stated).eq(changes.iter().map(as_stated));
+    passed.windows(changes.len().max(1)).rposition(is_same).is_some_and(|at| {
+        let mut later = passed[at + changes.len()..].iter();
+        !later.any(|later| changes.iter().any(|change| undoes(later, change)))
+    })
+}
+
+/// Changes of stake add up, so one in the same direction undoes nothing.
+fn undoes(later: &Change, change: &Change) -> bool {
+    let Some(StakeChange { validator, amount, .. }) = change.stake() else {
+        return subjects_of(later).any(|subject| subjects_of(change).any(|it| it == subject));
+    };
+    let reverses =
+        |it: StakeChange| it.validator == validator && it.amount.signum() != amount.signum();
+    later.stake().is_some_and(reverses) || later.unseats() == Some(validator)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_stake_stands_until_it_is_reversed_or_its_operator_leaves() {
+        let pay =
+            |validator, revision, amount| Change::from(StakeChange { validator, revision, amount });
+        for amount in [7, -7] {
+            let changes = [Change::RetireShard { shard: 0 }, pay(1, 0, amount)];
+            for (later, stands) in [
+                (pay(2, 0, -amount), true),
+                (pay(1, 1, amount), true),
+                (pay(1, 1, -amount), false),
+                (pay(1, 1, -amount / 2), false),
+                (Change::VacateSeat { validator: 2 }, true),
+                (Change::VacateSeat { validator: 1 }, false),
+            ] {
+                let mut passed = Vec::from_iter(changes.iter().chain([&later]));
+                assert_eq!(stand_among(&changes, &passed), stands, "{later:?}");
+                passed.extend(&changes);
+                assert!(stand_among(&changes, &passed));
+            }
+        }
     }
 }
