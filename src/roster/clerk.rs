@@ -113,7 +113,7 @@ impl Clerk {
             open.approved_height.is_none()
                 && !open.approvals.contains(self.me)
                 && matches(open, gap, ledger)
-                && !self.splits_needlessly(open, gap, ledger)
+                && !self.splits_needlessly(&open.motion.changes, gap, ledger)
         };
         let mut due = Vec::from_iter(ledger.open_motions().filter(is_due));
         due.sort_by_key(|open| open.expires_us);
@@ -122,8 +122,8 @@ impl Clerk {
 
     /// With a part of an election, liars could seat their newcomers and keep their leavers. One who does
     /// not arrive is among the elected set's faulty already.
-    fn splits_needlessly(&self, open: &OpenMotion, gap: &Gap, ledger: &Ledger) -> bool {
-        let is_held = |change: &Change| open.motion.changes.contains(change);
+    fn splits_needlessly(&self, changes: &[Change], gap: &Gap, ledger: &Ledger) -> bool {
+        let is_held = |change: &Change| changes.contains(change);
         [&gap.seatings, &gap.vacatings].into_iter().any(|group| {
             group.len() <= seats_in_a_part(ledger)
                 && group.iter().any(is_held)
@@ -137,7 +137,13 @@ impl Clerk {
     /// another part of the gap. So 900 do not all propose the same, and the absent cost one turn.
     pub fn proposal(&mut self, gap: &Gap, ledger: &Ledger, height: u64) -> Option<Proposal> {
         let own = || ledger.open_motions().filter(|open| open.author() == Some(self.me));
-        if let Some(outdated) = own().find(|it| concerns_seats(it) && !matches(it, gap, ledger)) {
+        // What has become a mere part gets no more approvals, yet would keep its changes in hand.
+        let is_outdated = |open: &OpenMotion| {
+            !matches(open, gap, ledger)
+                || (open.approved_height.is_none()
+                    && self.splits_needlessly(&open.motion.changes, gap, ledger))
+        };
+        if let Some(outdated) = own().find(|it| concerns_seats(it) && is_outdated(it)) {
             return Some(Proposal {
                 replaces: Some(outdated.id),
                 ..ledger.proposal(self.me, Vec::new())
@@ -155,6 +161,9 @@ impl Clerk {
         let own_lot = lot(turn, self.me);
         let place = Some(seats.ids().filter(|&seat| lot(turn, seat) < own_lot).count());
         let part = parts(gap, ledger, height).into_iter().nth(place.filter(|&it| it < authors)?)?;
+        if self.splits_needlessly(&part, gap, ledger) {
+            return None;
+        }
         self.turn = Some(turn);
         let expiry = Expiry { time_us: ledger.now_us() + OPEN_FOR_US };
         Some(ledger.proposal(self.me, [completed(ledger, part), vec![expiry.into()]].concat()))

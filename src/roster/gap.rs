@@ -4,7 +4,7 @@
 //! motions that hold different ones can pass in any order.
 
 use super::file::{Elected, Payment, Roster};
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use lattice_ledger::Ledger;
 use lattice_protocol::{Change, HexBytes, Identity, StakeChange, ValidatorId};
 use std::collections::BTreeMap;
@@ -82,12 +82,20 @@ impl Gap {
                 _ => coming_of(key)?,
             };
             match (holding, &elected.flaw) {
-                (Holding::Seat(seat), _) if !stayers.contains_key(&seat) => _ = stayers.insert(seat, elected),
+                (Holding::Seat(seat), _) if !stayers.contains_key(&seat) => {
+                    stayers.insert(seat, &elected.stake_changes[..]);
+                }
+                // Anyone can copy public keys and an address, so nothing shows which is the operator's.
+                (Holding::Seat(seat), flaw) => {
+                    stayers.insert(seat, &[]);
+                    let flaw = flaw.as_deref().unwrap_or("old keys are listed beside new ones");
+                    unfit.push(format!(
+                        "validators[{at}]: {flaw}; the stake of seat {seat} will not change while it \
+                         is listed twice"
+                    ));
+                }
                 (_, Some(flaw)) => unfit.push(format!("validators[{at}]: {flaw}")),
                 (Holding::Never, None) => _ = newcomers.insert(key.0, elected),
-                (Holding::Seat(seat), None) => bail!(
-                    "it lists the operator of seat {seat} twice, with its old keys and its new"
-                ),
                 (Holding::Ended, None) => unfit.push(format!(
                     "the keys of validators[{at}] have lost their seat, and cannot serve again: the \
                      file is out of date, or that operator needs new keys"
@@ -111,8 +119,7 @@ impl Gap {
         // Until a newcomer is seated, the count of payments is that of the seat's last operator.
         let (unseated, seated): (Vec<_>, Vec<_>) =
             stayers.iter().partition(|&(&seat, _)| is_being_given(ledger, seat));
-        let payments =
-            seated.into_iter().map(|(&seat, elected)| due_payment(ledger, seat, elected));
+        let payments = seated.into_iter().map(|(&seat, &listed)| due_payment(ledger, seat, listed));
         Ok(Self {
             shards: shard_changes((ledger, present), roster)?,
             stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
@@ -121,7 +128,7 @@ impl Gap {
                 .skip(unfit.len())
                 .map(|validator| Change::VacateSeat { validator })
                 .collect(),
-            later_payments: unseated.iter().map(|(_, it)| it.stake_changes.len()).sum(),
+            later_payments: unseated.iter().map(|(_, it)| it.len()).sum(),
             unfit,
         })
     }
@@ -140,10 +147,10 @@ impl Gap {
 fn due_payment(
     ledger: &Ledger,
     validator: ValidatorId,
-    elected: &Elected,
+    listed: &[Payment],
 ) -> anyhow::Result<Option<Change>> {
     let made = ledger.stake_changes(validator);
-    let due = elected.stake_changes.iter().find(|it| it.number >= made);
+    let due = listed.iter().find(|it| it.number >= made);
     let Some(&Payment { number, amount }) = due else {
         return Ok(None);
     };

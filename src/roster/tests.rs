@@ -412,3 +412,52 @@ fn known_issue_an_election_of_several_steps_keeps_its_liars_to_a_third() {
         assert!(liars[0] + liars[1] <= set.len() / 3, "a set on the way has too many liars");
     }
 }
+
+#[test]
+fn a_seat_that_is_listed_twice_is_paid_nothing_and_holds_up_no_other() {
+    let pay = |amount| vec![Payment { number: 0, amount }];
+    // Operator 9's keys stand for those that seat 3 has retired.
+    for (copied, address) in [(3, "a:7600"), (3, "z:7600"), (3, "host3:7600"), (9, "a:7600")] {
+        let (mut network, mut wanted) = (Network::new(4), roster(0..4));
+        wanted.validators[1].stake_changes = pay(7);
+        wanted.validators[3].stake_changes = pay(500);
+        let copy = Elected { address: address.into(), stake_changes: pay(-900), ..elected(copied) };
+        network.holdings.insert(copy.identity.signing_key.0, Holding::Seat(3));
+        for at in [0, 4] {
+            let mut wanted = wanted.clone();
+            wanted.validators.insert(at, copy.clone());
+            wanted.check(&Digest::default(), |it| *it != elected(9).identity).unwrap();
+            let Gap { stakes, unfit, .. } = network.gap(&wanted).unwrap();
+            assert_eq!(stakes, [StakeChange { validator: 1, revision: 0, amount: 7 }.into()]);
+            assert!(matches!(&unfit[..], [named] if named.contains("seat 3")), "{unfit:?}");
+        }
+    }
+}
+
+#[test]
+fn motions_for_half_of_an_election_do_not_hold_up_the_whole() {
+    for wanted in [roster(0..5), roster(0..9), roster(2..9)] {
+        for authors in 1..=7 {
+            let mut network = Network::new(7);
+            let half = network.gap(&wanted).unwrap().groups().concat().remove(0);
+            (0..authors).for_each(|author| network.propose_part(author, half.clone()));
+            assert_eq!(network.sets_towards(&wanted, 400), [keys(&wanted)], "{authors} authors");
+        }
+    }
+}
+
+/// The file does not show which of two newcomers has the address that both give.
+#[test]
+#[should_panic(expected = "the newcomer that runs has no seat")]
+fn known_issue_a_copied_address_keeps_no_running_newcomer_out() {
+    for (running, copier) in [(4, 5), (5, 4)] {
+        let (mut network, mut wanted) = (Network::new(4), roster(0..6));
+        wanted.validators[usize::from(copier)].address = elected(running).address;
+        let is_seated = |it: &Identity| (0..4).any(|operator| elected(operator).identity == *it);
+        wanted.check(&Digest::default(), is_seated).unwrap();
+        network.absent = keys(&roster([copier]));
+        network.follow(&wanted, 600);
+        let has_seat = network.keys().is_superset(&keys(&roster([running])));
+        assert!(has_seat, "the newcomer that runs has no seat");
+    }
+}
