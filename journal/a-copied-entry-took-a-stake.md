@@ -8,7 +8,7 @@
 
 **Fix.** A seat that two entries name, by any of its keys, is paid nothing, and the status says so. The rest of the file goes ahead. The seat's known address cannot choose between them, since that can be copied too.
 
-**Test.** `a_seat_that_is_listed_twice_is_paid_nothing_and_holds_up_no_other`, which failed before.
+**Test.** `a_seat_that_is_listed_twice_is_paid_nothing_and_holds_up_no_other`, which failed before. On real processes again, the stake stayed whole and the deposit followed the removal of the copy. Beside retired keys, another seat got its deposit.
 
 **Cost.** A copy delays that seat's deposits and withdrawals until it is taken out of the file.
 

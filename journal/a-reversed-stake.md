@@ -8,6 +8,6 @@
 
 **Fix.** A later change of that stake in the other direction undoes it, and so does its operator's leaving. One in the same direction does not, or a repeated command would propose its payment twice.
 
-**Test.** `a_change_of_stake_stands_until_it_is_reversed_or_its_operator_leaves`, which failed before.
+**Test.** `a_change_of_stake_stands_until_it_is_reversed_or_its_operator_leaves`, which failed before. On real processes again, the repeated command opened its motion.
 
 **Cost.** An unrelated withdrawal also counts as reversing a deposit, so a command repeated after it opens a new motion.
