@@ -55,7 +55,8 @@ This index lists the decisions that still stand, and then those that were replac
 | An empty node votes before it has fetched old verdicts | [age](age.md) |
 | A history begins with `lattice init`, and nothing is guessed from files | [explicit-first-start](explicit-first-start.md), [no-forensics](no-forensics.md), [folder-labels](folder-labels.md) |
 | After a cold start, nodes work at once and hold back finality for 30 s | [the-hold](the-hold.md), [hold-at-a-first-start](hold-at-a-first-start.md) |
-| A holder casts only drafts, so any witness outranks the held line | [drafts](drafts.md), [witnesses-of-drafts](witnesses-of-drafts.md), [sweeps-of-the-drafts](sweeps-of-the-drafts.md) |
+| A holder casts only drafts, so any witness outranks the held line | [drafts](drafts.md), [witnesses-of-drafts](witnesses-of-drafts.md), [sweeps-of-the-drafts](sweeps-of-the-drafts.md), [drafts-or-silence](drafts-or-silence.md) |
+| A first start is held too, and a folder alone shows every verdict that may be final | [first-start-is-held](first-start-is-held.md), [finalize-votes-wait-for-the-journal](finalize-votes-wait-for-the-journal.md), [salvaging-old-verdicts](salvaging-old-verdicts.md) |
 | No command deletes history | [reset-of-another-seats-folder](reset-of-another-seats-folder.md), [leaving-a-history](leaving-a-history.md) |
 | A witness of lost history is heard from any address, with or without its folder | [calls-at-the-source](calls-at-the-source.md), [handovers-beside-the-record](handovers-beside-the-record.md) |
 | Giving up history makes a new id | [anchors](anchors.md), [anchors-after-a-fork](anchors-after-a-fork.md) |
@@ -67,7 +68,8 @@ This index lists the decisions that still stand, and then those that were replac
 | A quorum's motion takes effect at a handover, and says what it takes for granted | [seats](seats.md), [premises-of-motions](premises-of-motions.md) |
 | Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md), [sets-between-two-sets](sets-between-two-sets.md) |
 | Seats change hands no faster than the history does | [pace-of-seats](pace-of-seats.md), [leavers](leavers.md) |
-| Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md) |
+| Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md), [one-rule-for-the-release](one-rule-for-the-release.md) |
+| One function shares out a block's minute, and an objector must help with others' disputes | [owner-of-the-minute](owner-of-the-minute.md), [objecting-third](objecting-third.md), [leaders-in-turns](leaders-in-turns.md) |
 | Each operator's work is counted under the proof | [provable-work](provable-work.md) |
 | A shard's figures are computed when they are asked for | [shard-pages](shard-pages.md) |
 | Followers serve the public, and event ids mean the same on every node | [followers](followers.md), [event-ids](event-ids.md), [http-limits](http-limits.md) |

@@ -11,3 +11,5 @@ cases, a producer that counts down and one that once used a stray high slot. At 
 
 **Test.** `a_backlog_in_any_order_leaves_open_the_slots_on_both_sides_of_it`, which failed without the fix. A shard that lost its slots under an earlier
 release does not get them back, since the ledger no longer knows which were used.
+
+**Rerun.** What first showed it passed once on real processes after the fix.

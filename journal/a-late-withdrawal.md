@@ -7,3 +7,5 @@
 **Fix.** It takes only a motion made by hand, or a signal of readiness. The node would make a roster's motion again anyway.
 
 **Test.** `a_withdrawal_that_comes_too_late_leaves_the_rosters_motion`, which was an expected failure.
+
+**Rerun.** What first showed it passed once on real processes after the fix.

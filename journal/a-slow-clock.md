@@ -31,3 +31,4 @@ The tester's script, nine minutes on ten real seats, then passed in one run.
 **A second round.** Another tester (a model that wrote none of the code) slowed two clocks of a bare four among six, so only two peers were faster where three were
 needed. Each seat that is out of reach now lowers that number, since liars and the missing together are at most `f`. The test is
 `in_a_bare_quorum_one_peer_can_show_a_lead`. A liar beside `f` dead validators, which is one fault too many, can now make log time run fast in its own terms.
+That tester's script then passed in one run.

@@ -16,3 +16,5 @@ a match for proof. But a later motion with the same changes matches too.
 if the changes still stand. So the old guess remains only for motions from before 0.6.0, or from before their seat's last eight.
 
 **Test.** `a_change_that_was_made_and_undone_does_not_put_a_withdrawn_motion_in_force`.
+
+**Rerun.** What first showed it passed once on real processes after the fix.

@@ -7,3 +7,5 @@
 **Fix.** Both now call `approve_all`, which reads the motions again after a refusal, and lets the fate of one that has ended decide.
 
 **Test.** `an_approval_whose_motion_ends_while_it_is_under_way…` holds the request in a relay, for both commands and both ends. It failed without the fix.
+
+**Rerun.** What first showed it passed once on real processes after the fix.
