@@ -11,3 +11,11 @@
 **Test.** `a_wiped_node_starts_without_the_flag`, in `lab/switching/mishaps.py`. The tester's case passes, for a newcomer too.
 
 **Cost.** A first start on an empty folder takes a third of a second more, or 3 s if no more than a third answers.
+
+## Undone for a node that still has its signing record
+
+Another tester (a model that wrote none of the code) replaced a served verdict through this fix. Three of four went back to snapshots of 0.5.0, and the
+fourth had its record but no folder. It now waited beside the old quorum, and a node that waits shows no lock. A replaced verdict is worse than a node
+that is out until the switch, so such a node again starts at once. A newcomer still waits. `a_wiped_node_starts_without_the_flag` is expected to fail.
+
+The real fix is for a waiting node to show its locks. The same tester's node with whole files, which waited before this fix too, needs it as well.

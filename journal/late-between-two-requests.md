@@ -10,3 +10,6 @@ but would change the format of every undisputed verdict.
 **Open.** A node forgets after 2,048 verdicts or a restart, and then says `late` (`known_issue_so_it_is_on_a_node_that_has_forgotten_the_block`).
 
 **Tests.** `a_report_that_counted_is_a_repeat_after_its_undisputed_block_has_ended` and `only_a_validator_can_say_whether_a_report…` failed first. The pages' tests again use one client for each vote.
+
+**What it caused.** A tester (a model that wrote none of the code) restarted one of a follower's two upstreams. One then said `repeat` and the other
+`late`, and the follower answered 503 for good. It now passes on `late`, which both imply. The table of pairs has that cell.

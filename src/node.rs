@@ -92,7 +92,8 @@ pub fn run<E: Executor>(
         let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
         place(&config, &committee, known, &secrets).map(|(secret, listen)| (record, secret, listen))
     };
-    let is_upgrading = Upgrade::is_due(&config, &committee);
+    let is_upgrading =
+        Upgrade::is_due(&config, &committee, &signing_record::place(&config, committee.id())?);
     if let Some(process) = process.as_mut().filter(|_| is_upgrading) {
         config.previous.iter().for_each(|_| source.make_way());
         let (record, _, listen) = prepare(false)?;

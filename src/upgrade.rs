@@ -161,13 +161,14 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Whether an earlier release has run on these files, or may be about to, and this one has not.
-    pub fn is_due(config: &Config, genesis: &Committee) -> bool {
+    pub fn is_due(config: &Config, genesis: &Committee, record: &Path) -> bool {
         let has_journal = |folder| matches!(Journaled::read(&folder, genesis.id()), Ok(Some(_)));
-        // As `init` leaves it. An empty folder may be a wiped node's or a newcomer's, in an old network.
-        let is_a_founder_s = config.data.join("lock").exists()
+        // An empty folder may be a newcomer's, in an old network. But one whose signing record is left may
+        // be the only witness of lost history, and a node that waits shows none. `init` leaves only a lock.
+        let must_start = (record.exists() || config.data.join("lock").exists())
             && ratchet::latest_in(&config.data).is_none()
             && !FolderView::open(&config.data).is_ok_and(has_journal);
-        !ratchet::has_advanced(&config.data) && (config.previous.is_some() || !is_a_founder_s)
+        !ratchet::has_advanced(&config.data) && (config.previous.is_some() || !must_start)
     }
 
     /// Returns once this release may take the files, which is for good. Gives the last height that

@@ -251,6 +251,8 @@ STORIES = [
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
+KNOWN_ISSUES = [a_wiped_node_starts_without_the_flag]
+"""These are expected to break (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,
     many_start_together_without_the_flag: 22,
@@ -278,12 +280,12 @@ def main() -> int:
             story(scene)
         except BrokenError as broken:
             print(f"{story.__name__}: broken: {broken}", flush=True)
-            return False
+            return story in KNOWN_ISSUES
         finally:
             for validator in list(scene.processes):
                 scene.kill(validator)
         print(f"{story.__name__}: the longest wait was {scene.longest_s:.1f} s", flush=True)
-        return True
+        return story not in KNOWN_ISSUES
 
     with ThreadPoolExecutor(AT_ONCE) as pool:
         outcomes = list(

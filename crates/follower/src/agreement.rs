@@ -59,6 +59,10 @@ pub fn agreed(answers: &[Result<Word, Failure>]) -> Result<Word, ErrorBody> {
         Some(first) if words.iter().all(|it| it.repeated() == first.repeated()) => {
             Ok(first.repeated())
         }
+        // A restart makes a node forget which reports had counted, and both agree that the block has ended.
+        _ if words.iter().all(|it| matches!(it.status, Outcome::Repeat | Outcome::Late)) => {
+            words.into_iter().find(|it| it.status == Outcome::Late).ok_or_else(unanswered)
+        }
         _ => Err(unanswered()),
     }
 }
@@ -69,9 +73,9 @@ fn every_pair_of_answers_combines_as_the_manual_says() {
     // The first of each row names both the row and a column.
     let table = [
         "C CR??PB????CCCCCCC",
-        "R RR??PB????RRRRRRR",
+        "R RR?LPB????RRRRRRR",
         "X ??X?PB????XXXXXXX",
-        "L ???LPB????LLLLLLL",
+        "L ?L?LPB????LLLLLLL",
         "P PPPPPPPPPPPPPPPPP",
         "B BBBBPBBBBBBBBBBBB",
         "s ????PBs??????????",
