@@ -16,17 +16,15 @@ const HEIGHTS_BESIDE: u64 = 6;
 /// The same with one more round of answers.
 pub const HEIGHTS_WITH_A_ROUND: u64 = HEIGHTS_BESIDE + 3;
 
-/// What a block may wait for. The first six are part of the protocol.
+/// What a block may wait for. The first five are part of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// D3: reports that could only slash more liars.
     Reports,
-    /// N3: an objection, so that a bad block's backers can be slashed.
-    Objection,
+    /// N3: a run that goes on to an objection, so that a bad block's backers can be slashed.
+    LongRun,
     /// D3: reports without which no party is slashed.
     FirstSlash,
-    /// B4: the votes that would break its tie, though it is known not to be good.
-    Tie,
     /// D3: validators who could save it, but have long been unheard.
     Unheard,
     /// D1: its turn among disputes, while those who help with none may open more.
@@ -50,9 +48,9 @@ impl Wait {
         let for_a_round_us = HEIGHTS_WITH_A_ROUND * height_us;
         let kept_us = match self {
             Self::Reports => for_the_log_us,
-            Self::Objection => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
+            Self::LongRun => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
             // The ledger does not know how long the block has waited at the door.
-            Self::FirstSlash | Self::Tie => for_the_log_us.max(20 * SECOND_US),
+            Self::FirstSlash => for_the_log_us.max(20 * SECOND_US),
             // For the hold after a restart, or for lanes that are behind.
             Self::Unheard | Self::Turn => 36 * SECOND_US,
             // For an objection and a dispute.
@@ -94,10 +92,7 @@ mod tests {
         // A band's top is 1.4 times its runs, and undisputed blocks take half of the lane.
         let flood = 2 * slowest(FLOOD_US * 5 / 7);
         [
-            (
-                "liars draw a slash out",
-                [Reports, Objection, FirstSlash, Tie].map(all).into_iter().max().unwrap(),
-            ),
+            ("liars draw a slash out", all(Reports).max(all(LongRun)).max(all(FirstSlash))),
             ("late backers", all(Backers) + height_us + objection + answer(rules.depth_us)),
             ("late data", all(Data) + good),
             ("silent seats, and a false objection", all(Seats) + slandered),

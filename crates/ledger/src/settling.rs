@@ -1,8 +1,8 @@
 //! A block's steps from its votes to a dispute: backing, class, opening and band (B2, N2 to N4, D1).
 
 use crate::{
-    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, SECOND_US, Vote, Wait,
-    band, class, closing, margins,
+    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, SECOND_US, Vote, band,
+    class, closing, margins,
 };
 use lattice_protocol::{BlockRef, Evidence, Role, Rules, ValidatorId};
 use lattice_rules::Claim;
@@ -72,12 +72,7 @@ impl Ledger {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let contester = open.held.keys().copied().find(|&id| self.may_open(id));
         let is_contested = contester.is_some() || open.dispute().is_some();
-        let given_up = || {
-            let is_time = self.closing(open).time_left_us(open, Wait::Tie) == 0;
-            (is_time && class::is_no_good_one(rules, open, now_us)).then_some(Class::Bad)
-        };
-        let class = class::of(rules, &self.roster, open, is_contested, now_us);
-        let Some(class) = class.or_else(given_up) else {
+        let Some(class) = class::of(rules, &self.roster, open, is_contested, now_us) else {
             // P3: an objection must get its window even if no class will come.
             let is_time = now_us >= open.answered_us + PATIENCE_US
                 && now_us + rules.window_us >= open.logged_us + LEAST_UNANSWERED_AGE_US;
@@ -99,7 +94,7 @@ impl Ledger {
                 (vouchers.take(rules.backers.into()).collect(), contester)
             }
             Class::Short => (open.backers.clone(), contester),
-            Class::Bad => match self.bad_backers(open) {
+            Class::Bad => match self.bad_backers(rules, open) {
                 Some(backers) => (backers, open.held.keys().copied().next()),
                 None => (Vec::new(), None),
             },
@@ -124,24 +119,18 @@ impl Ledger {
         }
     }
 
-    /// N3: the block's backers, were it found bad now. A dispute makes everyone run it, so liars who
-    /// were not drawn can back only one at a time. But once a quorum has voted on it, as in any small
-    /// network, its dispute costs little more, and nothing if it is open.
-    pub fn bad_backers(&self, open: &OpenBlock) -> Option<Vec<ValidatorId>> {
-        let rules = self.rules_of(open);
+    /// N3. A few liars anywhere in the order must not make everyone run a bad block. But once a quorum
+    /// has voted on it, as in any small network, their dispute costs little more, and nothing if it is open.
+    fn bad_backers(&self, rules: &Rules, open: &OpenBlock) -> Option<Vec<ValidatorId>> {
         let needed = rules.backers.into();
-        let is_cheap = open.polled_us.is_some() || open.dispute().is_some();
-        let backs_another = |id| {
-            self.blocks.iter().any(|it| it.class == Some(Class::Bad) && it.backers.contains(&id))
-        };
         let anywhere = || {
             let vouchers = self.vouchers(open, &open.order.validators);
-            let staked = vouchers.filter(|&id| open.has_staked_a_vouch(rules, id));
-            Vec::from_iter(staked.filter(|&id| is_cheap || !backs_another(id)).take(needed))
+            Vec::from_iter(vouchers.filter(|&id| open.has_staked_a_vouch(rules, id)).take(needed))
         };
         let is_enough = |backers: &Vec<_>| backers.len() >= needed;
         let drawn = Some(open.staked_backers(rules)).filter(is_enough);
-        drawn.or_else(|| Some(anywhere()).filter(is_enough))
+        let is_cheap = open.polled_us.is_some() || open.dispute().is_some();
+        drawn.or_else(|| is_cheap.then(anywhere).filter(is_enough))
     }
 
     fn take_up_objections(

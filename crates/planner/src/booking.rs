@@ -1,6 +1,6 @@
 //! The order in which a height's work is booked. Each step sees the queues that the earlier ones left.
 
-use crate::{door::Room, rescue::Rescue, round::Round, task::Priority};
+use crate::{door::Room, hearing::Hearing, rescue::Rescue, round::Round, task::Priority};
 use lattice_ledger::{Class, Dispute, HEIGHTS_WITH_A_ROUND};
 
 /// What one height's booking leaves for the next.
@@ -17,10 +17,7 @@ impl Booking {
         let mut by_turn = Vec::from_iter(0..round.blocks.len());
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
 
-        // W8: no dispute would follow in time.
-        if is_storm_coming(&round) {
-            round.plans.iter_mut().for_each(|plan| plan.awaits_backers = false);
-        }
+        limit_hearings(&mut round, &by_turn);
         // In a backlog every block is old, and no lane has time for a run that may not be needed.
         let mut calls =
             if self.are_seats_behind(&round) { Vec::new() } else { round.seat_overdue(&by_turn) };
@@ -112,6 +109,18 @@ impl Booking {
 fn is_storm_coming(round: &Round) -> bool {
     let coming = round.plans.iter().filter(|plan| plan.looks_bad).count();
     round.forecast.for_each_lane(round.disputes + coming) > round.settings.few_disputes_max
+}
+
+/// W8: a few liars anywhere in the order can call for a quorum's votes, on any number of blocks. And in
+/// a storm no dispute would follow in time.
+fn limit_hearings(round: &mut Round, by_turn: &[usize]) {
+    let (is_storm, mut places) = (is_storm_coming(round), 0..round.settings.calm_disputes_max);
+    for &block in by_turn {
+        let hearing = &mut round.plans[block].hearing;
+        if is_storm || (*hearing == Hearing::Quorum && places.next().is_none()) {
+            *hearing = Hearing::Over;
+        }
+    }
 }
 
 /// The few runs that a verdict could otherwise wait for until it is too late.

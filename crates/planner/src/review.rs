@@ -3,7 +3,7 @@
 use crate::{
     demand::{self, Depth},
     forecast::Forecast,
-    hearing::awaits_backers,
+    hearing::Hearing,
     lateness::Lateness,
     plan::{Crew, Plan},
     settings::Settings,
@@ -64,8 +64,16 @@ impl Review<'_> {
         plan.staked_us = plan.staked_us.or_else(|| is_staked().then_some(now_us));
         plan.is_opposed = opposition > 0;
         plan.looks_bad = plan.staked_us.is_some() && open.class.is_none() && opposition > backing;
-        plan.awaits_backers =
-            awaits_backers(self.settings, self.ledger, open, self.forecast.step_us);
+        plan.hearing = match (open.class, open.backed_us) {
+            (None, None) => Hearing::of(
+                self.settings,
+                self.ledger,
+                open,
+                plan.is_opposed,
+                self.forecast.step_us,
+            ),
+            _ => Hearing::Over,
+        };
 
         let seat_work_us = |plan: &Plan| match opposition > backing {
             true => near_limit_us(rules),
@@ -92,7 +100,8 @@ impl Review<'_> {
             && (had_crew || plan.crew.is_none())
             && now_us < open.logged_us + silence_us.end;
         let is_doubted = (is_silent || is_suspect) && 5 * approvals < 2 * asked + 5 * backing;
-        let is_bad = plan.looks_bad || open.class == Some(Class::Bad);
+        let is_bad =
+            plan.looks_bad || plan.hearing == Hearing::Quorum || open.class == Some(Class::Bad);
         plan.crew = self.crew(open, plan.crew, is_doubted || is_bad);
         plan.work_us = match plan.wanted_crew() {
             Some(crew) => demand::crew_work_us(rules, open, crew.depth),

@@ -11,6 +11,11 @@ fn offer_passes(net: &mut Planned, by: &[ValidatorId], block: BlockRef) {
     net.log(entries);
 }
 
+/// How many are asked for their votes.
+fn voters(net: &Planned, block: BlockRef) -> usize {
+    (0..300).filter(|&id| net.duty(id, block).is_some_and(|duty| duty.may_pass)).count()
+}
+
 fn bad_block() -> (Planned, BlockRef, Vec<ValidatorId>) {
     let mut net = Planned::new(300, 3, 30);
     let block = net.act(Net::submit);
@@ -48,33 +53,35 @@ fn it_waits_only_seconds_for_them_and_not_at_all_if_the_front_is_against() {
 
 /// That is what a block's backers look like once it has been logged anew, with another order.
 #[test]
-fn vouches_far_down_the_order_back_the_block_without_a_wait() {
+fn vouches_far_down_the_order_get_a_quorums_votes_and_then_back_the_block() {
     let (mut net, block, order) = bad_block();
     let liars = [order[70], order[150], order[290]];
     net.report(&liars, block, valid(400));
     offer_passes(&mut net, &order[..40], block);
+    assert!(voters(&net, block) >= 200);
+    for count in [50, 170, 210] {
+        offer_passes(&mut net, &order[..count], block);
+    }
     assert_bad_and_backed_by(&net, block, &liars);
 }
 
 #[test]
-fn a_backer_or_an_objection_that_does_not_come_leaves_the_block_half_of_its_minute() {
-    for liars in [2, 3] {
-        let (mut net, block, order) = bad_block();
-        net.report(&order[100..100 + liars], block, valid(400));
-        (0..54).for_each(|_| offer_passes(&mut net, &order[..50], block));
-        assert_eq!(net.net.ledger.verdict_count(), 1);
-    }
+fn a_quorum_that_does_not_come_leaves_the_block_half_of_its_minute() {
+    let (mut net, block, order) = bad_block();
+    net.report(&order[100..103], block, valid(400));
+    (0..54).for_each(|_| offer_passes(&mut net, &order[..50], block));
+    assert_eq!(net.net.ledger.verdict_count(), 1);
 }
 
 #[test]
-fn no_refusal_waits_for_liars_who_have_vouched_and_back_another_block() {
-    let (mut net, first, order) = bad_block();
-    let liars = &order[100..103];
-    let second = net.act(Net::submit);
-    for block in [first, second] {
-        net.report(liars, block, valid(400));
-        let front = &net.net.silent(block)[..45];
-        offer_passes(&mut net, front, block);
+fn three_liars_cannot_make_everyone_run_many_blocks() {
+    let (mut net, _, order) = bad_block();
+    let blocks = [(); 7].map(|()| net.act(Net::submit));
+    for block in blocks {
+        let passes = net.net.order(block)[..25].iter().map(|&by| pass(by, block)).collect();
+        let vouches = order[..3].iter().map(|&by| report(by, block, valid(400))).collect();
+        net.log(<[Vec<_>]>::concat(&[passes, vouches]));
     }
-    assert_eq!((net.net.ledger.verdict_count(), &net.net.open(first).backers[..]), (1, liars));
+    let polled = blocks.iter().filter(|&&it| voters(&net, it) >= 200);
+    assert_eq!(polled.count(), 3);
 }
