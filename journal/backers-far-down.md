@@ -18,3 +18,10 @@ Each such dispute benches three, so a third can cause 100 in an hour. The leader
 It is now 124 to 164 s: `no_refusal_waits_for_liars_who_have_vouched…`. I first blamed other changes, since my control had switched off the new rule and not restored the deleted one.
 
 **Still open.** One or two vouches back nothing, and a lying leader can log a refusal before the vouches.
+
+## Undone
+
+The check `resizing` then had 81 late blocks, of up to 70 s, on a crowded host. Run side by side, the fixed build had 18 disputed rejections in the
+first 45 s where an earlier one had 10, and up to 82 open blocks where that had 27. Both kept the minute in that run. With `c4475039` and `088b9194` undone, at most 21
+were open in the first 100 s of one run. The minute comes before punishing every liar, so both commits are undone whole, and the bug is open again.
+Their other parts were not suspected, and can be tried again alone.

@@ -50,7 +50,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 43 | `chaos` on 900 took 76.8 s | Not tried |  |
 | 44 | `large-storm`'s waits rose each minute | Not reproduced | In 12 simulated minutes: `lateness-by-arithmetic.md` |
 | 45 | 100 overlong blocks a minute among 90 are late | Partly mended | 3 of 96 seeds were late: `lateness-by-arithmetic.md` |
-| 46 | A block that splits `f` against `f` waits five minutes | Partly mended | `tie-near-twice-the-limit.md` |
+| 46 | A block that splits `f` against `f` waits five minutes | Open | A fix was undone: `tie-near-twice-the-limit.md` |
 | 47 | A split block waits behind the backlog | Not reproduced | In 300 runs: `lateness-by-arithmetic.md` |
 | 48 | Both copies of a message take one stale relay | Not tried |  |
 | 49 | Log time runs slow on long paths among many | Not tried |  |
@@ -60,7 +60,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 53 | 25 addresses hold all connections | Mended | `clients-that-held-a-witness.md`. Half-closed connections were not tried |
 | 54 | The host failed under 900 processes | Not tried |  |
 | 55 | One or two lying backers risk nothing | Open | `lies-that-cost-no-stake.md` |
-| 56 | Bad blocks with three vouches got no dispute | Mended | `backers-far-down.md`. That run was not traced |
+| 56 | Bad blocks with three vouches got no dispute | Open | A fix was undone: `backers-far-down.md` |
 | 57 | Leavers' reports are too shallow to refute backers | Mended | `a-blocks-judges.md` |
 | 58 | No one is slashed on a block of about 2 s, or one that hangs | Open | `lies-that-cost-no-stake.md` |
 | 59 | No check ran one test of 900 links | Mended | The filter of `links-900` |

@@ -67,3 +67,6 @@ It was still late on 1 of 8 seeds, at 63.8 s, though its p99 was 54 s. Disputes 
 They now go by their blocks' ages. The three worst seeds went from 63.8, 57.2 and 57.0 s to 53.6, 52.9 and 52.6 (`the_dispute_of_the_block_with_less_time_left…`).
 
 **Tests.** `the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute`, which was the known issue, and the one after it. In the ledger, `only_a_flood_denies_a_dispute…` and the three after it.
+
+**Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
+Figures above that rest on those no longer hold.

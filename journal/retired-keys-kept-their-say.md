@@ -30,3 +30,6 @@
 - **A vacating overtook a rotation that its thief had put off.** The thief then sat in a smaller set. The model found this, and the vacating now waits.
 
 I also weighed putting off only the motion whose leaver is bound. Then a thief could split the handover, and keep its key in the era of the new liars.
+
+**A dead validator's rotation kept a dispute waiting.** In fault seed 736 validators asked for new keys and then froze. Each handover began their silence
+anew, so a dispute waited its whole window for them, and the block took 62 s. Now only keys that a quorum gives begin it anew.

@@ -12,3 +12,6 @@ Waiting that long leaves the rest time to save a good block from a noisy machine
 **Wrong guess.** My first test had all `f` read 1.5 to 2 s. Such votes are also against the block, so a majority already refused it. Some must read under 1.4 s.
 
 **Still open.** If all `f` read under 1.5 s, the log is that of a good block and `f` liars, and it must wait.
+
+**Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
+Figures above that rest on those no longer hold.

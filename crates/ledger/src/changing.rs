@@ -87,7 +87,11 @@ impl Ledger {
             Change::Extension(_) => {
                 change.stake().into_iter().for_each(|it| self.roster.restake(it))
             }
-            Change::Keys { validator, .. } => self.roster.get_mut(validator).keyed_us = self.now_us,
+            Change::Keys { validator, .. } => {
+                let is_rescue = self.governance.novices.contains(validator);
+                let keyed_us = &mut self.roster.get_mut(validator).keyed_us;
+                *keyed_us = if is_rescue { self.now_us } else { *keyed_us + 1 };
+            }
             Change::Address { .. } | Change::Rules(_) => {}
         }
     }
