@@ -169,19 +169,20 @@ impl Readiness<'_> {
         let ready =
             Vec::from_iter(self.counted(THIS_RELEASE).filter(|it| it.motion.changes == signal));
         let is_left_out = own == Some(&signal) && ready.iter().all(|it| it.motion.validator != me);
-        if ready.len() < Release::ready_needed(coming_rules)
-            || is_left_out
-            || self.are_seats_changing()
-        {
+        let needed = Release::ready_needed(coming_rules);
+        if ready.len() < needed || is_left_out || self.are_seats_changing() {
             return None;
         }
-        let fresh = ready.iter().filter_map(|it| match &it.stage {
-            Stage::Open { approvals, expires_us, .. }
-                if expires_us + FRESH_FOR_US > time_us + OPEN_FOR_US =>
-            {
-                Some((it, approvals))
-            }
+        let mut by_age = Vec::from_iter(ready.iter().filter_map(|it| match &it.stage {
+            Stage::Open { approvals, expires_us, .. } => Some((*expires_us, (it, approvals))),
             _ => None,
+        }));
+        by_age.sort_by_key(|(expires_us, _)| *expires_us);
+        // The author of an earlier signal may have died before enough were ready.
+        let (completing_us, _) = *by_age.get(needed - 1)?;
+        let fresh = by_age.into_iter().filter_map(|(expires_us, signal)| {
+            (expires_us >= completing_us && expires_us + FRESH_FOR_US > time_us + OPEN_FOR_US)
+                .then_some(signal)
         });
         match fresh.max_by_key(|(it, approvals)| (approvals.len(), Reverse(it.motion.validator))) {
             Some((best, approvals)) => (!approvals.contains(&me)).then_some(Step::Approve(best.id)),
@@ -249,6 +250,22 @@ mod tests {
         for turn in 1..20 {
             let steps = steps_of_six(turn * FRESH_FOR_US, &[], None);
             assert_eq!(steps, [Step::Propose(vec![THIS_RELEASE.into()])]);
+        }
+    }
+
+    #[test]
+    fn a_signal_from_before_enough_were_ready_is_not_approved_however_fresh() {
+        let mut signals = Vec::from_iter((0..6).map(|seat| open(seat, vec![THIS_RELEASE.into()])));
+        if let Stage::Open { expires_us, .. } = &mut signals[3].stage {
+            *expires_us += 1;
+        }
+        for time_us in [1, FRESH_FOR_US - 1, FRESH_FOR_US] {
+            let page = page(&rules(), time_us, &signals);
+            let readiness = Readiness { version: "0.5.0", page: &page, absent: &<_>::default() };
+            for me in 0..6 {
+                let expected = (me != 3).then_some(Step::Approve(signals[3].id));
+                assert_eq!(readiness.next_step(me), expected);
+            }
         }
     }
 
