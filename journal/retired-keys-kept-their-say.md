@@ -33,3 +33,8 @@ I also weighed putting off only the motion whose leaver is bound. Then a thief c
 
 **A dead validator's rotation kept a dispute waiting.** In fault seed 736 validators asked for new keys and then froze. Each handover began their silence
 anew, so a dispute waited its whole window for them, and the block took 62 s. Now only keys that a quorum gives begin it anew.
+
+**A leaver's refused report cost a dispute its quorum.** In fault seed 5000032 exactly a quorum was up, and two of it had rotations that were put off. Their
+reports on an open block were refused, so its dispute ran out without a quorum, after 67 s. A leaver may now still report on the blocks that were open when its
+handover was first put off. Those end in their own time, so the wait stays bounded. By reading, a later block can still lack its quorum in this way.
+These two fixes have only their seeds as tests.

@@ -195,8 +195,9 @@ pub(crate) struct Governance {
     pub stake_revisions: BTreeMap<ValidatorId, u32>,
     pub payments: Payments,
     pub roll_call: RollCall,
-    /// G6: a handover that retires keys is next, or has been put off.
-    pub are_leavers_due: bool,
+    /// G6: a handover that retires keys is next, or has been put off. Those keys may not bind
+    /// themselves on blocks that were logged from this log time on.
+    pub leavers_refused_from_us: Option<u64>,
     /// The motions that vacate seats and passed in the last height, as they were before that.
     pub vacating: Vec<OpenMotion>,
 }
@@ -364,10 +365,11 @@ impl Governance {
         }
     }
 
-    /// G6, G12: whether a handover would have to wait for a further report by this seat's key.
-    pub fn is_leaving(&self, validator: ValidatorId) -> bool {
+    /// G6, G12: whether a handover would have to wait for a further report by this seat's key, on a
+    /// block that was logged then.
+    pub fn is_leaving(&self, validator: ValidatorId, logged_us: u64) -> bool {
         self.motion_vacating(validator).is_some()
-            || (self.are_leavers_due
+            || (self.leavers_refused_from_us.is_some_and(|from_us| logged_us >= from_us)
                 && self.coming_changes().any(|it| it.retires_keys() == Some(validator)))
     }
 
@@ -491,7 +493,7 @@ impl Governance {
         if motion.is_own() {
             author.rested_us = author.rested_us.max(now_us) + OWN_MOTION_EVERY_US;
             // Liars who joined a handover that waits could each put it off again.
-            let waiting = self.scheduled.first().filter(|_| self.are_leavers_due);
+            let waiting = self.scheduled.first().filter(|_| self.leavers_refused_from_us.is_some());
             let soonest = waiting.map_or(0, |first| first.height + SNAPSHOT_HEIGHTS);
             return self.schedule(after_notice(&motion, height).max(soonest), motion, present);
         }
@@ -549,8 +551,8 @@ impl Governance {
     pub fn may_overtake(&self, motion: &Motion, height: u64) -> bool {
         let is_named = |seat| motion.changes.iter().any(|it| it.validator() == Some(seat));
         let mut later = self.scheduled.iter().filter(|passed| passed.height > height);
-        let is_put_off =
-            self.are_leavers_due && self.scheduled.first().is_some_and(|it| it.height > height);
+        let is_put_off = self.leavers_refused_from_us.is_some()
+            && self.scheduled.first().is_some_and(|it| it.height > height);
         !is_put_off
             && later.all(|passed| passed.motion.is_own() && !is_named(passed.motion.validator))
     }
@@ -630,7 +632,7 @@ impl Governance {
         let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
         self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
         if !self.enacted.is_empty() {
-            (self.ticket_seed, self.are_leavers_due) = (Some(beacon), false);
+            (self.ticket_seed, self.leavers_refused_from_us) = (Some(beacon), None);
         }
         let silenced = Signers::from_iter(self.enacted.iter().filter_map(Change::retires_keys));
         // One that has had its quorum may wait through several handovers for its turn.

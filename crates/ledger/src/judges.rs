@@ -89,15 +89,20 @@ impl Ledger {
     }
 
     /// A height early, since voters go by its parent to tell whether a height must end the era. From now
-    /// on the leavers can make no more such reports, so they cannot draw the wait out.
+    /// on the leavers can make no such reports on new blocks, so they cannot draw the wait out. Blocks
+    /// that are open already may need them for a quorum.
     pub(crate) fn detain_leavers(&mut self, height: u64) {
         let due = self.governance.scheduled.iter().filter(|passed| passed.height == height + 1);
         let changes = due.flat_map(|passed| &passed.motion.changes);
         if changes.clone().any(|change| change.retires_keys().is_some()) {
-            if self.bound_leaver(changes).is_some() {
-                Arc::make_mut(&mut self.governance).wait_for_leavers();
+            let (is_bound, now_us) = (self.bound_leaver(changes).is_some(), self.now_us);
+            let governance = Arc::make_mut(&mut self.governance);
+            if is_bound {
+                governance.wait_for_leavers();
+                governance.leavers_refused_from_us.get_or_insert(now_us);
+            } else {
+                governance.leavers_refused_from_us = Some(0);
             }
-            Arc::make_mut(&mut self.governance).are_leavers_due = true;
         }
     }
 }

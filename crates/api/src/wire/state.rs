@@ -59,6 +59,7 @@ pub struct ValidatorDetail {
     pub next_serial: u32,
     /// The seat's latest motions that have come into force: by serial, the last height before that.
     #[serde(default)]
+    #[schema(value_type = BTreeMap<String, u64>)]
     pub enacted: BTreeMap<u32, u64>,
     /// `enacted` lacks none with this serial or a later one. Nodes before 0.6.0 leave it out.
     pub enacted_from: Option<u32>,

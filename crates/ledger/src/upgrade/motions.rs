@@ -35,7 +35,7 @@ pub(super) fn inherit(ledger: &Inheritance) -> Governance {
         payments: Payments { made: old.stake_changes.clone(), unmarked },
         // Its answers showed too little, so a vacating waits for the next.
         roll_call: <_>::default(),
-        are_leavers_due: false,
+        leavers_refused_from_us: None,
         vacating: old.vacating.iter().map(motion).collect(),
     };
     for &seat in old.authors.keys() {
