@@ -60,7 +60,7 @@ pub fn agreed(answers: &[Result<Word, Failure>]) -> Result<Word, ErrorBody> {
             Ok(first.repeated())
         }
         // A restart makes a node forget which reports had counted, and both agree that the block has ended.
-        _ if words.iter().all(|it| matches!(it.status, Outcome::Repeat | Outcome::Late)) => {
+        _ if words.iter().all(|it| !it.conflicting && it.status != Outcome::Counted) => {
             words.into_iter().find(|it| it.status == Outcome::Late).ok_or_else(unanswered)
         }
         _ => Err(unanswered()),

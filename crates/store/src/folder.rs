@@ -27,7 +27,17 @@ pub struct FolderDisk {
     label: Option<Owner>,
     record: Option<PathBuf>,
     /// The kernel releases it however the process ends, so it is never stale.
-    _lock: File,
+    _lock: Lock,
+}
+
+/// A child that another thread is starting shares the file until it executes, so closing may not unlock it.
+#[derive(Debug)]
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl FolderDisk {
@@ -56,7 +66,7 @@ impl FolderDisk {
             sync_names(folder).map_err(unusable)?;
         }
         let label = FolderLabel::read(path).owner();
-        Ok(Self { path: path.into(), files, label, record: None, _lock: lock })
+        Ok(Self { path: path.into(), files, label, record: None, _lock: Lock(lock) })
     }
 
     /// Names the node's signing record, whose volume is then measured too.
