@@ -68,5 +68,28 @@ They now go by their blocks' ages. The three worst seeds went from 63.8, 57.2 an
 
 **Tests.** `the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute`, which was the known issue, and the one after it. In the ledger, `only_a_flood_denies_a_dispute…` and the three after it.
 
-**Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
-Figures above that rest on those no longer hold.
+## The rule is gone
+
+A reviewer found that it contradicts the design: a checker's staked objection opens a dispute, however busy the network is.
+It gave [a wrong answer](sudden-flood.md) to gain time, and one report from each liar evaded it. `withholding.rs`, its wait and its hashed field are deleted.
+The sections above describe the rule as it was.
+
+**The least possible wait.** A dispute can do without one of the 601 honest lanes. So the `k` slowest must share 299 × (`k` − 1) runs.
+With speeds spread evenly over a factor of five on a log scale, that is hardest at `k` = 27: 0.77 s a dispute, or 230 s. The last block came at 45 s, so some block waits 185 s.
+Seeds 34 to 36 take 205, 195 and 198 s, with all 299 objectors slashed, no good block rejected, and an undisputed p99 of 5.5 s. So a perfect plan would gain a tenth, where two-thirds are needed.
+
+| Way to keep both the dispute and the minute | Why it fails. None was built |
+|---|---|
+| Bench an objector when its dispute opens, or draw it for no block meanwhile | It already gets only one dispute until its verdict benches it. The sum has one for each liar |
+| Open none for an unstaked objection | That is the rule already. These are staked |
+| Draw as checkers only those who keep up with disputes | The deleted rule under another name. It also drops the slowest honest machines from samples, which raises the liars' share |
+| End a dispute once no report can change it | It does. The 600th report turns a rejection into an acceptance |
+| Refute sooner | An objection is refuted only by an upper end, and so by a whole run. A head start gains the 2 s before the class, once |
+| Another order of work | The sum does not depend on it. Newest first would make fewer blocks late, but the oldest would lose their windows and be rejected |
+| Hold new blocks at the door | Their wait there counts, and the slowest lanes already run little else |
+| Let slow lanes sign without a run | A dispute would then add nothing to the sample, and the brief has every validator run the block |
+
+**Cost.** `silent-objectors` is late again: 205 s where it was 26 s, 302 s on heights of 2 s, and 533 s with blocks of 0.8 s. The attack costs each of the third a tenth of its stake, and an hour on the bench.
+
+**Tests.** `each_of_a_third_that_objects_at_one_moment_gets_its_dispute` and the one after it. The scenario's two tests are expected to fail again, and first assert
+right verdicts, every slash and a bound on the wait.

@@ -1,4 +1,4 @@
-# A sudden flood denies a working checker its dispute (open)
+# A sudden flood denied a working checker its dispute
 
 **Found by** a tester (a model that wrote none of the code), on real processes.
 **How it showed.** A third each objected to a good block at the same moment, and withheld nothing. One logged timeout opened no dispute.
@@ -34,4 +34,8 @@ the planner has a block without a class run further, and a held objection opens 
 **Not built.** To open every dispute until a quorum has helped. By arithmetic, a burst on 40 heavy blocks is then 72 s of the slowest needed lane.
 A better try may be a wait that the planner knows of, and that only the objector's own report can turn into a dispute.
 
-**Test.** `known_issue_a_checker_who_has_had_no_time_to_help_in_a_flood_keeps_its_dispute`: 18 of 49 such objections get a dispute.
+## Fix
+
+The limit is [deleted](objecting-third.md#the-rule-is-gone), at the cost of the minute beside a whole third of such objectors.
+
+**Test.** `each_of_a_third_that_objects_at_one_moment_gets_its_dispute`. With the limit, 18 of its 49 objections got one.

@@ -16,7 +16,7 @@ const HEIGHTS_BESIDE: u64 = 6;
 /// The same with one more round of answers.
 pub const HEIGHTS_WITH_A_ROUND: u64 = HEIGHTS_BESIDE + 3;
 
-/// What a block may wait for. The first five are part of the protocol.
+/// What a block may wait for. The first four are part of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// D3: reports that could only slash more liars.
@@ -27,8 +27,6 @@ pub enum Wait {
     FirstSlash,
     /// D3: validators who could save it, but have long been unheard.
     Unheard,
-    /// D1: its turn among disputes, while those who help with none may open more.
-    Turn,
     /// W8: lying backers who have yet to vouch.
     Backers,
     /// W4: the validators who were asked first, before reserves run it beside them.
@@ -51,8 +49,8 @@ impl Wait {
             Self::LongRun => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
             // The ledger does not know how long the block has waited at the door.
             Self::FirstSlash => for_the_log_us.max(20 * SECOND_US),
-            // For the hold after a restart, or for lanes that are behind.
-            Self::Unheard | Self::Turn => 36 * SECOND_US,
+            // For the hold after a restart.
+            Self::Unheard => 36 * SECOND_US,
             // For an objection and a dispute.
             Self::Backers => 30 * SECOND_US + for_a_round_us,
             // For their runs, and a tie or a dispute.
@@ -76,21 +74,19 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::{Wait::*, *};
-    use crate::{PATIENCE_US, near_limit_us, withholding::FLOOD_US};
+    use crate::{PATIENCE_US, near_limit_us};
     use lattice_protocol::Rules;
 
     const HOLD_US: u64 = 30 * SECOND_US;
 
     /// Each story takes a wait to its end, and then needs the slowest machine for every further run.
-    fn worst_cases_us(height_us: u64) -> [(&'static str, u64); 9] {
+    fn worst_cases_us(height_us: u64) -> [(&'static str, u64); 8] {
         let rules = Rules::default();
         let all = |wait: Wait| wait.time_left_us(0, height_us);
         let slowest = |run_us| Rules::slowest_answer_us(run_us) - Rules::slowest_answer_us(0);
         let answer = |run_us| slowest(run_us) + 2 * height_us;
         let [good, objection] = [rules.back_limit_us * 4 / 5, rules.overrun_us].map(answer);
         let slandered = good + 2 * height_us + good;
-        // A band's top is 1.4 times its runs, and undisputed blocks take half of the lane.
-        let flood = 2 * slowest(FLOOD_US * 5 / 7);
         [
             ("liars draw a slash out", all(Reports).max(all(LongRun)).max(all(FirstSlash))),
             ("late backers", all(Backers) + height_us + objection + answer(rules.depth_us)),
@@ -98,7 +94,6 @@ mod tests {
             ("silent seats, and a false objection", all(Seats) + slandered),
             ("a wrong plan", all(Plan) + answer(near_limit_us(&rules))),
             ("silent seats, and a tie", all(Seats) + objection + PATIENCE_US),
-            ("a flood by objectors who withhold", flood + slandered),
             ("a dead validator, and a hold", all(Unheard) + HOLD_US),
             ("a late dispute without a quorum", DUE_AGE_US),
         ]
@@ -121,7 +116,6 @@ mod tests {
                 ("silent seats, and a false objection", 2800),
                 ("a wrong plan", 2700),
                 ("silent seats, and a tie", 2400),
-                ("a flood by objectors who withhold", 2000),
                 ("a dead validator, and a hold", 1000),
                 ("a late dispute without a quorum", 800),
             ]

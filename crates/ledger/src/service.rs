@@ -30,8 +30,6 @@ pub struct Service {
     misses: u8,
     /// And the owed readings that it has not given in time.
     lapses: u8,
-    /// D1: when a dispute with a report of its own last ended.
-    pub(crate) reported_us: u64,
 }
 
 /// A block whose reading a validator owes.
@@ -127,9 +125,7 @@ impl Ledger {
         let (service, vote) = (&mut self.roster.get_mut(validator).service, closed.vote(validator));
         service.readings += u64::from(vote.is_reading());
         service.passes += u64::from(vote.is_cast() && !vote.is_reading());
-        if closed.dispute().is_some() && closed.has_reported(validator) {
-            (service.reports, service.reported_us) = (service.reports + 1, self.now_us);
-        }
+        service.reports += u64::from(closed.dispute().is_some() && closed.has_reported(validator));
         if has_run(closed, validator) {
             self.clear_arrears(validator);
         }

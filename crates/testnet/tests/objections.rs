@@ -60,19 +60,39 @@ fn overloaded_lanes_report_on_a_few_disputes_before_their_windows_end() {
     }
 }
 
-/// Every dispute then needs the slowest lanes.
-#[test]
-fn the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute() {
-    assert_none_rejected(cut_short("silent-objectors", 30), Timing::default());
+/// Every verdict is right, every objector is slashed, and no block waits for longer than this.
+#[track_caller]
+fn right_within(longest_s: f64, scenario: Scenario, timing: Timing) -> Summary {
+    let summary = Summary::of(&simulate(Plan::new(scenario), timing));
+    assert!(summary.promises.broken().iter().all(|&it| it == Promise::P5), "{summary}");
+    assert_eq!((summary.whole.good_rejected, summary.whole.verdicts), (0, summary.whole.blocks));
+    assert!(summary.false_objections > 0, "{summary}");
+    assert_eq!(summary.false_objections_slashed, summary.false_objections, "{summary}");
+    assert!(summary.longest_wait_s.unwrap() < longest_s, "{summary}");
+    summary
 }
 
+/// Every dispute then needs the slowest lanes, for 0.77 s. These 133 open within 20 s, so no order of
+/// work ends the last in much under 82 s (`journal/objecting-third.md`).
 #[test]
-fn so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow() {
+#[should_panic(expected = "disputed blocks missed their minute")]
+fn known_issue_the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute() {
+    let summary = right_within(100.0, cut_short("silent-objectors", 30), Timing::default());
+    assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
+    assert!(summary.promises_held, "disputed blocks missed their minute");
+}
+
+/// Over 290 disputes are 225 s of those lanes, and 485 s on blocks of 0.8 s.
+#[test]
+#[should_panic(expected = "disputed blocks missed their minute")]
+fn known_issue_so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow() {
     let mut scenario = cut_short("silent-objectors", 60);
     let height_interval = Some(Duration::from_secs(2));
-    assert_none_rejected(scenario.clone(), Timing { height_interval, ..Timing::default() });
+    let slow =
+        right_within(360.0, scenario.clone(), Timing { height_interval, ..Timing::default() });
     scenario.traffic.work = Duration::from_secs(2);
-    assert_none_rejected(scenario, Timing::default());
+    let long = right_within(600.0, scenario, Timing::default());
+    assert!(slow.promises_held && long.promises_held, "disputed blocks missed their minute");
 }
 
 /// No order of work can mend this. Over 200 disputes open within 35 s, and each takes 600 runs of

@@ -136,116 +136,33 @@ fn a_bad_block_whose_class_comes_late_awaits_no_objection_beyond_its_minute() {
     }
 }
 
-/// Of 150 with so many lanes each, so many have objected to blocks of 400 ms. Also one who has
-/// neither objected nor reported.
-fn flood(disputes: usize, lanes: u64) -> (Net, Vec<BlockRef>, ValidatorId) {
+/// Each of the first few of 150 objects to a block of 400 ms, all in one height.
+fn flood(objectors: usize) -> Net {
     let mut net = Net::new(150, 1, 4);
-    net.log(&Vec::from_iter((0..150).map(|id| net.lanes(id, lanes))));
-    let blocks = Vec::from_iter((0..disputes).map(|_| net.submit()));
-    let votes = |(opener, &block)| {
-        let readings = (75..150).map(move |by| read(by, block, valid(400)));
-        readings.chain([report(opener, block, timeout())])
-    };
-    let opened = net.log(&Vec::from_iter((0..).zip(&blocks).take(1).flat_map(votes))).opened;
-    assert_eq!(opened, blocks[..1]);
-    net.report_all(&Vec::from_iter(1..disputes as u16), blocks[0], valid(400));
-    net.log(&Vec::from_iter((0..).zip(&blocks).skip(1).flat_map(votes)));
-    assert_eq!(net.ledger.disputes().count(), disputes);
-    (net, blocks, 74)
-}
-
-/// If not, the block is accepted.
-fn gets_a_dispute(net: &mut Net, objector: ValidatorId) -> bool {
-    let block = net.submit();
-    net.log(&[report(objector, block, timeout())]);
-    let effects = net.read_all(&net.unreported(block), block, valid(400));
-    assert_eq!(effects.opened.len() + effects.accepted.len(), 1);
-    effects.opened == [block]
-}
-
-#[test]
-fn only_a_flood_denies_a_dispute_to_an_objector_who_reports_on_nothing_else() {
-    let cases = [(17, 1, 0), (35, 2, 0), (17, 1, 11), (5, 1, 20), (2, 1, 30), (8, 4, 30)];
-    for (most, lanes, age_s) in cases {
-        let opens = [most, most + 1].map(|disputes| {
-            let (mut net, _, withholder) = flood(disputes, lanes);
-            net.wait(age_s);
-            gets_a_dispute(&mut net, withholder)
-        });
-        assert_eq!(opens, [true, false], "{most} disputes of {age_s} s on {lanes} lanes");
-    }
-}
-
-#[test]
-fn a_storm_of_bad_blocks_is_no_such_flood() {
-    let mut net = Net::new(150, 1, 4);
-    let blocks = Vec::from_iter((0..30).map(|_| net.disputed(Class::Bad).0));
-    let is_quiet = |&id: &_| blocks.iter().all(|&block| !net.open(block).has_reported(id));
-    let objector = (0..150).find(is_quiet).unwrap();
-    assert!(gets_a_dispute(&mut net, objector));
-}
-
-#[test]
-fn in_any_flood_one_report_earns_an_objector_its_dispute() {
-    for has_ended in [false, true] {
-        let (mut net, blocks, slowest) = flood(45, 1);
-        net.wait(20);
-        assert!(!gets_a_dispute(&mut net, slowest));
-        let by = if has_ended { net.unreported(blocks[0]) } else { vec![slowest] };
-        let verdicts = net.report_all(&by, blocks[0], valid(400).guarded()).verdicts;
-        assert_eq!(verdicts.len(), usize::from(has_ended));
-        net.wait(8);
-        assert!(gets_a_dispute(&mut net, slowest));
-    }
-}
-
-/// Over `f` votes make a contested block short, but only so that its dispute can judge it.
-#[test]
-fn an_objection_that_a_flood_denies_its_dispute_gets_no_block_accepted_without_a_margin() {
-    let (mut net, _, withholder) = flood(45, 1);
-    let block = net.submit();
-    let last = net.order(block).into_iter().rev().filter(|&id| id != withholder).take(55);
-    net.log(&[report(withholder, block, timeout())]);
-    net.read_all(&Vec::from_iter(last), block, valid(400));
-    assert_eq!(net.open(block).class, None);
-}
-
-/// Each of the first 49 of 150 objects to a block of 400 ms, all in one height. By the next, each
-/// of them has reported on the first block.
-fn sudden_flood() -> (Net, Vec<BlockRef>) {
-    let mut net = Net::new(150, 1, 4);
-    let blocks = Vec::from_iter((0..49).map(|_| net.submit()));
+    let blocks = Vec::from_iter((0..objectors).map(|_| net.submit()));
     let votes = |(opener, &block)| {
         let readings = (49..150).map(move |by| read(by, block, valid(400)));
         readings.chain([report(opener, block, timeout())])
     };
     net.log(&Vec::from_iter((0..).zip(&blocks).flat_map(votes)));
-    net.report_all(&Vec::from_iter(1..49), blocks[0], valid(400).guarded());
-    (net, blocks)
+    net
 }
 
-/// Waiting for their reports makes blocks late beside objectors who never send one.
 #[test]
-#[should_panic(expected = "accepted over a working checker's timeout")]
-fn known_issue_a_checker_who_has_had_no_time_to_help_in_a_flood_keeps_its_dispute() {
-    let (net, blocks) = sudden_flood();
-    assert!((0..49).all(|objector| net.open(blocks[0]).has_reported(objector)));
-    let disputes = net.ledger.disputes().count();
-    assert!(disputes >= 18, "only {disputes} disputes opened");
-    assert_eq!(disputes, blocks.len(), "accepted over a working checker's timeout");
+fn each_of_a_third_that_objects_at_one_moment_gets_its_dispute() {
+    assert_eq!(flood(49).ledger.disputes().count(), 49);
 }
 
-/// A slow machine can show no more than one report either.
 #[test]
-#[should_panic(expected = "one report bought a withholder its dispute")]
-fn known_issue_a_flood_denies_a_dispute_to_an_objector_who_reports_once_and_withholds_the_rest() {
-    let (mut net, blocks, withholder) = flood(45, 1);
-    net.report_all(&[withholder], blocks[0], valid(400).guarded());
-    for &block in &blocks[1..11] {
-        let others = net.unreported(block).into_iter().filter(|&id| id != withholder);
-        net.report_all(&Vec::from_iter(others), block, valid(400).guarded());
+fn no_flood_denies_a_dispute_to_an_objector_who_has_reported_on_nothing_else() {
+    for (disputes, age_s) in
+        [3, 6, 18, 48].into_iter().flat_map(|it| [0, 11, 20, 30].map(|s| (it, s)))
+    {
+        let mut net = flood(disputes);
+        net.wait(age_s);
+        let block = net.submit();
+        net.log(&[report(48, block, timeout())]);
+        let effects = net.read_all(&net.unreported(block), block, valid(400));
+        assert_eq!(effects.opened, [block], "beside {disputes} disputes of {age_s} s");
     }
-    net.wait(20);
-    assert_eq!((net.ledger.verdict_count(), net.ledger.disputes().count()), (10, 35));
-    assert!(!gets_a_dispute(&mut net, withholder), "one report bought a withholder its dispute");
 }
