@@ -16,6 +16,9 @@ struct Args {
     /// The distance between seeds. Seeds that lie 64 apart have the same style.
     #[arg(long, default_value_t = 1)]
     step: u64,
+    /// Start every node without --first-start.
+    #[arg(long)]
+    first_hold: bool,
     /// Start no more seeds after a failure.
     #[arg(long)]
     fail_fast: bool,
@@ -28,8 +31,10 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, fail_fast, log, shrink } = Args::parse();
-    let first = if shrink { shrunk(Plan::new(seed)) } else { Plan::new(seed) };
+    let Args { seed, count, step, first_hold, fail_fast, log, shrink } = Args::parse();
+    let draw = |it| if first_hold { Plan::new(it).with_first_hold() } else { Plan::new(it) };
+    let flags = if first_hold { " --first-hold" } else { "" };
+    let first = if shrink { shrunk(draw(seed)) } else { draw(seed) };
     if shrink || log.is_some() {
         println!("{first}");
     }
@@ -37,8 +42,8 @@ fn main() -> ExitCode {
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_ansi(false).init();
     }
     let others = (1..count).map(|index| seed.wrapping_add(index.wrapping_mul(step)));
-    let plans = [(seed, first)].into_iter().chain(others.map(|seed| (seed, Plan::new(seed))));
-    let passes = plans.par_bridge().map(|(seed, plan)| try_seed(seed, &plan));
+    let plans = [(seed, first)].into_iter().chain(others.map(|seed| (seed, draw(seed))));
+    let passes = plans.par_bridge().map(|(seed, plan)| try_seed(seed, flags, &plan));
     let passes = passes.map(|pass| (pass.is_some() || !fail_fast).then_some(pass));
     let passes: Vec<Summary> = passes.while_some().flatten().collect();
     let sum = |field: fn(&Summary) -> u64| passes.iter().map(field).sum::<u64>();
@@ -90,7 +95,7 @@ fn shrunk(plan: Plan) -> Plan {
     }
 }
 
-fn try_seed(seed: u64, plan: &Plan) -> Option<Summary> {
+fn try_seed(seed: u64, flags: &str, plan: &Plan) -> Option<Summary> {
     let style = plan.style();
     match try_plan(plan) {
         Ok(summary) => {
@@ -99,7 +104,7 @@ fn try_seed(seed: u64, plan: &Plan) -> Option<Summary> {
         }
         Err(error) => {
             println!(
-                "seed {seed} ({style:?}) FAILED {error:#}\n  replay: cargo run -p lattice-faultsim --example seeds -- {seed} --log info"
+                "seed {seed} ({style:?}) FAILED {error:#}\n  replay: cargo run -p lattice-faultsim --example seeds -- {seed}{flags} --log info"
             );
             None
         }

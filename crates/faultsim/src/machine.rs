@@ -453,7 +453,7 @@ impl Machine {
             &self.load,
             Operator {
                 found: self.found.take(),
-                claims_first_start: !self.has_begun_again,
+                claims_first_start: self.host.claims_first_start && !self.has_begun_again,
                 ..self.operator()
             },
             self.drive.clone(),

@@ -27,6 +27,8 @@ struct Account {
     lacking: BTreeSet<usize>,
     /// Those of `lacking` whose records are old ones.
     gone_back: BTreeSet<usize>,
+    /// Any that the plan has stopped, cut off or slowed while a quorum ran. They need have lost nothing.
+    lagging: BTreeSet<usize>,
     /// Those that were rolled back unawares. They stay among the faulty.
     forgetful: BTreeSet<usize>,
 }
@@ -54,7 +56,8 @@ impl Account {
     fn needs_trust(&self, Seated { set, .. }: &Seated, running: &[usize], joined: usize) -> bool {
         let intact = running.iter().filter(|machine| !self.in_doubt.contains(machine));
         // Beside a third that has gone back, laggards look like more of the same (rule H8).
-        let may_be_more = self.gone_back.len() > fault_budget(set.len() as u16);
+        let laggards = self.lagging.difference(&self.gone_back).count();
+        let may_be_more = self.gone_back.len().min(laggards) > fault_budget(set.len() as u16);
         (intact.count() < quorum_in(set) || may_be_more) && joined <= spare_in(set)
     }
 
@@ -135,8 +138,18 @@ impl Losses {
             if now >= *self.able_since.entry(machine).or_insert(now) + JOINS_WITHIN {
                 self.planned.caught_up(machine);
                 self.joined.insert(machine);
+                self.planned.lagging.remove(&machine);
+                self.claimed.lagging.remove(&machine);
             }
         }
+    }
+
+    /// A quorum runs, so the log may go on without all but the `unhindered`.
+    pub fn note_laggards(&mut self, unhindered: &[usize]) {
+        let seated = self.seated.set.iter().map(|&seat| usize::from(seat));
+        let hindered = seated.filter(|machine| !unhindered.contains(machine));
+        self.planned.lagging.extend(hindered.clone());
+        self.claimed.lagging.extend(hindered);
     }
 
     fn joined_among(&self, running: &[usize]) -> usize {
@@ -174,6 +187,19 @@ mod tests {
     use crate::tests::plan;
 
     const NONE_READY: usize = 0;
+
+    #[test]
+    fn a_third_that_has_gone_back_excuses_a_wait_only_beside_a_third_that_has_lagged() {
+        let rest = [2, 3, 4, 5];
+        for laggards in 0..3 {
+            let mut losses = Losses::new(&plan(6, 90_000, Vec::new()));
+            losses.note_laggards(&Vec::from_iter(0..6 - laggards));
+            (0..2).for_each(|machine| losses.crashed(machine, Aftermath::RestoredMachine));
+            rest.into_iter().for_each(|machine| losses.crashed(machine, Aftermath::PowerCut));
+            assert_eq!(losses.needs_trust(&rest, NONE_READY), laggards == 2);
+            assert_eq!(losses.is_quorum_up(&rest, NONE_READY), laggards < 2);
+        }
+    }
 
     #[test]
     fn nodes_that_never_say_they_are_ready_excuse_nothing() {

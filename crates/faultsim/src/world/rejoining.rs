@@ -1,7 +1,10 @@
 //! What operators do when a network waits for nodes that are intact, as `docs/recovery.md` says.
 
 use super::{Outcome, World};
-use crate::{Millis, plan::spare_in};
+use crate::{
+    Millis,
+    plan::{quorum_in, spare_in},
+};
 use anyhow::Result;
 
 /// For nodes that have been started to compare their histories.
@@ -20,6 +23,10 @@ impl World<'_> {
             };
             let unhindered = Vec::from_iter((0..self.machines.len()).filter(is_unhindered));
             self.losses.pass_time(&unhindered, self.now);
+            let runs = |&&seat: &&u16| self.machines[usize::from(seat)].serving().is_some();
+            if self.set.iter().filter(runs).count() >= quorum_in(&self.set) {
+                self.losses.note_laggards(&unhindered);
+            }
         }
     }
 
