@@ -13,6 +13,7 @@ CHOICE_LASTS_S = 30
 """A node's files show its choice this long after the answers that it went by, at most."""
 ADVICE = ("install th", "must be upgraded")
 FALLEN_SILENT = "takes no part until it is upgraded"
+TOO_FEW = ("that a quorum needs are", "cannot reach a quorum", "validators are up and in reach")
 
 
 @dataclass(frozen=True)
@@ -104,9 +105,9 @@ class Fleet(Network):
         statuses = (self.ask(seat, "/v1/status") or {"warnings": []} for seat in self.up())
         texts = [" ".join(it["warnings"]) for it in statuses]
         # The others can then say only that too few are up.
-        if any(FALLEN_SILENT in text for text in texts):
-            return all(texts)
-        return all(any(words in text for words in ADVICE) for text in texts)
+        is_any_silent = any(FALLEN_SILENT in text for text in texts)
+        advice = (*ADVICE, FALLEN_SILENT, *TOO_FEW) if is_any_silent else ADVICE
+        return all(any(words in text for words in advice) for text in texts)
 
     def check_verdicts(self) -> None:
         served = sorted(self.served, key=lambda it: it["sequence"])

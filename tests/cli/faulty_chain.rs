@@ -50,7 +50,7 @@ fn enter(method: &str, salt: Option<&Digest>) -> Result<(), LocalError> {
 }
 
 /// The built-in workload, unless the salt is all ones, twos or threes.
-struct Faulty;
+struct Faulty<const EVEN: bool>;
 
 struct Run(Chain, Digest);
 
@@ -60,8 +60,9 @@ impl Drop for Run {
     }
 }
 
-impl Executor for Faulty {
+impl<const EVEN: bool> Executor for Faulty<EVEN> {
     type Run = Run;
+    const EVEN_UNITS: bool = EVEN;
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         enter("begin", Some(&block.salt))?;
@@ -139,9 +140,15 @@ impl DataSource for Touchy {
     }
 }
 
+fn construct<const EVEN: bool>() -> Faulty<EVEN> {
+    _ = enter("constructor", None);
+    Faulty
+}
+
 fn main() -> ExitCode {
-    lattice::main_with(|| {
-        _ = enter("constructor", None);
-        Faulty
-    })
+    // Only then is `fuel` called.
+    match std::env::var_os("UNEVEN_UNITS") {
+        Some(_) => lattice::main_with(construct::<false>),
+        None => lattice::main_with(construct::<true>),
+    }
 }

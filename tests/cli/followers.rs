@@ -208,7 +208,11 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     homes.shell("for n in 0 1 2 3 6; do mv $n old$n; cp -a old$n $n; done");
     (0..4).for_each(|node| homes.trust(node));
     let (newcomer, _follower) = (join(&homes), Follower::start(&homes, NEAR, &[NEWCOMER]));
-    homes.until(NEWCOMER, async |api| Some(api.status().await.is_ok())).await;
+    let waits =
+        async |_: &Client| Some(homes.folder.read("log6").contains("waiting for validators"));
+    homes.until(NEWCOMER, waits).await;
+    let answers = homes.until(NEWCOMER, async |api| Some(api.status().await.is_ok()));
+    tokio::time::timeout(Duration::from_secs(5), answers).await.expect("no proof can get in");
     homes.folder.says(&format!("status --node {address}"), 1, "validator  without a seat");
     homes.until(0, async |api| Some(api.status().await.ok()?.ready)).await;
     let to = homes.address(0);

@@ -37,6 +37,9 @@ use tempfile::TempDir;
 
 const LATTICE: &str = env!("CARGO_BIN_EXE_lattice");
 
+/// The tests' networks are new, so most need not wait for witnesses (`docs/recovery.md`, rule U5).
+const FIRST_START: [(&str, &str); 1] = [("LATTICE_FIRST_START", "true")];
+
 fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
 }

@@ -1,6 +1,6 @@
 //! Real nodes whose whole homes come back from backups: key, signing record and data.
 
-use crate::{Folder, LATTICE};
+use crate::{FIRST_START, Folder, LATTICE};
 use lattice_api::client::Client;
 use lattice_node::Wait;
 use std::{
@@ -61,6 +61,7 @@ impl Homes {
             .arg("node")
             .args(self.flags(node).split(' '))
             .args(more)
+            .envs(FIRST_START)
             .current_dir(&self.folder.0);
         self.nodes[node] = Some(command.stderr(log).spawn().unwrap());
     }
@@ -166,6 +167,15 @@ async fn a_restored_quorum_waits_for_the_node_that_remembers_and_goes_on_from_it
 
 #[tokio::test]
 async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
+    assert_that_trust_refuses(true, ["a later vote", "was lost", "or reset"]).await;
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_node_was_killed_at_its_first_answer() {
+    assert_that_trust_refuses(false, ["a later vote", "cannot be trusted", "or reset"]).await;
+}
+
+async fn assert_that_trust_refuses(awaits_save: bool, reasons: [&str; 3]) {
     let mut homes = Homes::started();
     homes.decide(1).await;
     homes.kill(0);
@@ -188,12 +198,12 @@ async fn trust_refuses_a_record_that_is_known_to_lack_votes() {
         homes.start(node);
         homes.until(node, async |api| Some(api.status().await.is_ok())).await;
         // A node answers before it has saved its doubt. `reset` has saved node 2's.
-        homes.until(node, async |_| Some(node == 2 || stamp() != before)).await;
+        homes.until(node, async |_| Some(!awaits_save || node == 2 || stamp() != before)).await;
         homes.kill(node);
     }
     // A copy of such a record is no better.
     homes.shell("mv 0 moved; cp -a moved 0");
-    for (node, reason) in [(0, "a later vote"), (1, "was lost"), (2, "or reset")] {
+    for (node, reason) in reasons.into_iter().enumerate() {
         homes.folder.says(&format!("trust {}", homes.flags(node)), 2, reason);
     }
 }

@@ -79,7 +79,7 @@ impl Homes {
     /// That release only leaves a file to show that it ran.
     fn start_with_previous(&mut self, node: usize) {
         self.shell(
-            r"printf '#!/bin/sh -e\n[ $2 = --key ]\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
+            r"printf '#!/bin/sh -e\n[ $2 = --key ]\necho $PPID > parent\ntouch ran\nexec sleep 300\n' > previous; chmod +x previous",
         );
         self.start_on_earlier_files(node);
     }
@@ -169,6 +169,23 @@ async fn a_node_whose_child_shows_nothing_of_the_switch_learns_it_from_its_peers
     homes.agree_without_1().await;
     homes.await_next_era().await;
     homes.decide(2).await;
+}
+
+/// Two are no quorum, so nothing but the handover itself can move it.
+#[tokio::test]
+async fn so_it_does_from_one_peer_that_proves_it() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    homes.start_with_previous(1);
+    assert!(homes.runs_previous(1).await);
+    homes.shell("kill -STOP $(cat parent)");
+    homes.agree_without_1().await;
+    homes.until(0, async |api| Some(api.status().await.ok()?.era == 1)).await;
+    (2..4).for_each(|node| homes.kill(node));
+    assert!(!homes.folder.read("log1").contains(SWITCHED));
+    homes.shell("kill -CONT $(cat parent)");
+    homes.until(1, async |_| Some(homes.folder.read("log1").contains(SWITCHED))).await;
 }
 
 #[tokio::test]

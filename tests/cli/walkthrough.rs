@@ -1,6 +1,6 @@
 //! Runs the shell blocks of `docs/operating.md`.
 
-use crate::{Folder, LATTICE, repository};
+use crate::{FIRST_START, Folder, LATTICE, repository};
 use std::{
     env, fs,
     net::Ipv4Addr,
@@ -62,6 +62,7 @@ fn follow_after(
         .args([&most_seconds.to_string(), "bash", "-ex", "steps.sh"])
         .current_dir(&folder.0)
         .env("PATH", format!("{bin}:{}", env::var("PATH").unwrap()))
+        .envs(FIRST_START)
         .env("LATTICE_NODE", format!("{host}:7700"))
         .output()
         .unwrap();

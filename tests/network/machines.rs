@@ -70,6 +70,13 @@ fn an_upgrade_on_the_memory_bound_workload_costs_no_stake() {
 }
 
 #[test]
+fn nor_does_one_on_the_usual_workload_with_the_hosts_own_noise() {
+    let folder = tempfile::tempdir().unwrap();
+    let upgrade = r#"until = "8s", kind = "hardware-change", factor = 0.6"#;
+    expect_no_stake_lost(start(folder.path(), "hardware.host_noise = true", upgrade));
+}
+
+#[test]
 fn lanes_that_slow_each_other_on_the_memory_bound_workload_cost_no_stake() {
     let folder = tempfile::tempdir().unwrap();
     let settings = "traffic.workload = 'memory'

@@ -181,6 +181,22 @@ mod tests {
         assert_eq!(accepted(10_001, 3_600_000), 0);
     }
 
+    /// Its wait would go into the next step, which it would find earlier still.
+    #[test]
+    fn a_needed_voter_with_a_slow_clock_lengthens_no_height() {
+        let usual = Duration::from_millis(400);
+        let (mut drift, mut step) = (Drift::none(Instant::now()).on_slow_clock(12.0 / 11.0), usual);
+        for _ in 0..5000 {
+            let (step_us, mut now) = (step.as_micros() as u64, drift.seen + usual * 11 / 12);
+            while drift.judge(step_us, Duration::ZERO, now) == Step::Early {
+                now += Duration::from_millis(1);
+            }
+            let elapsed = now - drift.seen;
+            (drift, step) = (drift.after(step_us, elapsed, now), elapsed * 12 / 11);
+            assert!(step < 5 * usual, "heights have grown to {step:?}");
+        }
+    }
+
     /// The steps of an honest leader: one after these gaps between certificates, and 30 brisk ones.
     fn steps_ms(gaps_ms: &[u64]) -> Vec<u64> {
         let mut now = Instant::now();

@@ -1,7 +1,7 @@
 //! Every way into a chain's code, against every way in which it can fail, on all of four real nodes.
 
 use super::program;
-use crate::Folder;
+use crate::{FIRST_START, Folder};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -67,6 +67,7 @@ impl Network {
     fn command(&self, home: &str, words: &str) -> Command {
         let mut command = Command::new(program("faulty_chain"));
         command.args(words.split(' ')).current_dir(self.folder.path(home));
+        command.envs(FIRST_START).env("UNEVEN_UNITS", "1");
         command
     }
 

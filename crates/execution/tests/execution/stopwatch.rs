@@ -188,6 +188,11 @@ fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
         run.keep_calls_short();
         (0..20).for_each(|_| _ = stopwatch.run(&mut run, 5000).unwrap());
         assert_eq!(largest.load(Relaxed), most / 64);
+        // Its units are free, so all its time is what the short calls add.
+        let slices = Vec::from_iter((0..20).map(|_| stopwatch.run(&mut run, 5000).unwrap()));
+        let calls = (slices[19].units_done - slices[0].units_done) / (most / 64);
+        let added_us: u64 = slices[1..].iter().map(|slice| slice.time_us).sum();
+        assert!(added_us < 10 * calls, "{calls} calls add {added_us} µs");
     }
 }
 

@@ -272,7 +272,7 @@ pub fn a_silent_producer_holds_up_no_other_shard_of_a_locked_source() {
     me.until(|me| me.count("unfinished") > 0);
     me.submit(&[good]);
     let (began, data) = (Instant::now(), me.store.join(good.salt.to_string()));
-    me.until(|_| data.exists() || began.elapsed() > Duration::from_secs(20));
+    me.until(|_| data.exists() || began.elapsed() > Duration::from_secs(3));
     assert!(data.exists(), "a sound shard waits for a silent one");
 }
 

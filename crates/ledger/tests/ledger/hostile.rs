@@ -1,7 +1,7 @@
 //! Arbitrary logs, against what must hold whatever is logged.
 
 use crate::harness::*;
-use lattice_ledger::{Admissibility, Ledger};
+use lattice_ledger::{Admissibility, Ledger, benchings};
 use lattice_protocol::*;
 use lattice_rules::{Claim, judge};
 use proptest::{prelude::*, test_runner::RngSeed};
@@ -91,8 +91,15 @@ proptest! {
             let reporters: BTreeSet<_> = reports.iter().map(|report| report.validator).collect();
             prop_assert_eq!(reporters.len(), reports.len());
             prop_assert_eq!(verdict.reason.is_some(), verdict.decision == Decision::Reject);
-            // Released verifiers recompute only such a verdict, and check each report as one.
-            prop_assert!(verdict.extension.is_empty() || verdict.alarm == Some(Alarm::NoQuorum));
+            // Released verifiers recompute no verdict with an extension, and check each report as one.
+            if !verdict.extension.is_empty() {
+                let classes = [Note::Short, Note::Bad].map(|note| Extension::default().and(note));
+                prop_assert!(classes.contains(&verdict.extension));
+                prop_assert_eq!(verdict.alarm, Some(Alarm::NoQuorum));
+                let bare = Verdict { extension: <_>::default(), ..verdict.clone() };
+                let benched = |it| Vec::from_iter(benchings(&rules, it).iter().map(|it| it.validator));
+                prop_assert_ne!(benched(&verdict), benched(&bare));
+            }
             let is_derived = |it: &Evidence| it.estimate_us == it.reading().estimate_us();
             prop_assert!(verdict.reports.iter().all(is_derived));
             prop_assert!(verdict.disputed || verdict.reports.is_empty());

@@ -5,7 +5,7 @@ use lattice_protocol::{
     Certificate, Finality, Header, HexBytes, Verdict,
     merkle::{Frontier, root_from_path},
 };
-use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Remnant};
+use lattice_store::{Archive, DataFile, Disk, MemoryDisk, ProvedPage, Remnant};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{ops::Range, sync::Arc};
@@ -81,10 +81,11 @@ fn a_shorter_archive_supplies_lost_verdicts_and_hashes_and_cannot_forge_any() {
                 (start..rng.random_range(start..size) + 1, rng.random_range(1..3000));
             let remnant = backup.remnant(asked, HELD, None, bytes).unwrap();
             let mut forged = remnant.clone();
-            let nth = rng.random_range(0..=forged.page.peaks.len());
-            match forged.page.peaks.get_mut(nth) {
-                Some(peak) => peak.0[0] ^= 1,
-                None => forged.page.verdicts[0].slot += 1,
+            let ProvedPage { peaks, verdicts, .. } = &mut forged.page;
+            let nth = rng.random_range(0..peaks.len() + verdicts.len());
+            match nth.checked_sub(peaks.len()) {
+                None => peaks[nth].0[0] ^= 1,
+                Some(nth) => verdicts[nth].slot += 1,
             }
             let is_taken = |it| archive.salvage(it, &lack, |_| true).unwrap();
             assert_eq!([forged, remnant].map(is_taken), [false, true], "case {case}, from {start}");
