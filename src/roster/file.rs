@@ -75,6 +75,7 @@ impl Roster {
     }
 
     /// Of two that clash, a seated one stays sound. The file's order decides nothing, so all nodes agree.
+    /// A shared address is no clash: anyone can copy one, and only an arrival shows who runs there.
     fn mark_clashes(&mut self, is_seated: impl Fn(&Identity) -> bool) {
         let mut sound =
             Vec::from_iter(self.validators.iter().enumerate().filter(|it| it.1.flaw.is_none()));
@@ -83,27 +84,23 @@ impl Roster {
         });
         let seated = sound.iter().filter(|(_, it)| is_seated(&it.identity));
         let usual = of_usual_family(seated).or(of_usual_family(sound.iter()));
-        let (mut keys, mut addresses, mut flaws) = (HashMap::new(), HashMap::new(), Vec::new());
+        let (mut keys, mut flaws) = (HashMap::new(), Vec::new());
         for (at, elected) in sound {
-            let (own_keys, address) =
-                (elected.identity.each_key(), elected.address.to_ascii_lowercase());
+            let own_keys = elected.identity.each_key();
             let same_key = own_keys.iter().find_map(|key| keys.get(key).copied());
-            let mut others =
-                addresses.get(&address).copied().into_iter().chain(usual.filter(|&it| it != at));
-            let clash_with = |other: usize| {
-                Some((other, check_apart(&self.validators[other].address, &elected.address).err()?))
+            let other_family = |other: usize| {
+                let theirs = &self.validators[other].address;
+                let clash = check_apart(theirs, &elected.address).err()?;
+                (!theirs.eq_ignore_ascii_case(&elected.address)).then_some((other, clash))
             };
             match same_key
                 .map(|other| (other, "have the same key".into()))
-                .or(others.find_map(clash_with))
+                .or(usual.and_then(other_family))
             {
                 Some((other, clash)) => {
                     flaws.push((at, format!("it and validators[{other}] {clash}")))
                 }
-                None => {
-                    keys.extend(own_keys.map(|key| (key, at)));
-                    addresses.insert(address, at);
-                }
+                None => keys.extend(own_keys.map(|key| (key, at))),
             }
         }
         flaws.into_iter().for_each(|(at, flaw)| self.validators[at].flaw = Some(flaw));

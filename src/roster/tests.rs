@@ -295,13 +295,12 @@ fn more_absent_newcomers_than_authors_hold_up_nothing_else_and_are_named() {
 
 #[test]
 fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
-    let spoilers: [(_, fn(&mut Elected)); 7] = [
+    let spoilers: [(_, fn(&mut Elected)); 6] = [
         ("its proof", |it| it.identity.signing_key = producer(0)),
         ("its proof", |it| it.identity.signing_key = elected(3).identity.signing_key),
         ("have lost their seat", |it| *it = elected(0)),
         ("validators[0]", |it| it.address = "no port".into()),
         ("IPv4 and IPv6", |it| it.address = "[::1]:7600".into()),
-        ("the same address", |it| it.address = "HOST4:7600".into()),
         ("the same key", |it| it.identity = elected(3).identity),
     ];
     for (cause, spoil) in spoilers {
@@ -446,18 +445,49 @@ fn motions_for_half_of_an_election_do_not_hold_up_the_whole() {
     }
 }
 
-/// The file does not show which of two newcomers has the address that both give.
 #[test]
-#[should_panic(expected = "the newcomer that runs has no seat")]
-fn known_issue_a_copied_address_keeps_no_running_newcomer_out() {
-    for (running, copier) in [(4, 5), (5, 4)] {
-        let (mut network, mut wanted) = (Network::new(4), roster(0..6));
-        wanted.validators[usize::from(copier)].address = elected(running).address;
-        let is_seated = |it: &Identity| (0..4).any(|operator| elected(operator).identity == *it);
-        wanted.check(&Digest::default(), is_seated).unwrap();
-        network.absent = keys(&roster([copier]));
-        network.follow(&wanted, 600);
-        let has_seat = network.keys().is_superset(&keys(&roster([running])));
-        assert!(has_seat, "the newcomer that runs has no seat");
+fn a_copied_address_keeps_no_running_newcomer_out() {
+    for (running, copier) in [(4, 5), (5, 4), (4, 0), (4, 1), (4, 2), (4, 3)] {
+        // A copier needs no node to sign its arrival.
+        for is_absent in [true, false] {
+            let (mut network, mut wanted) = (Network::new(4), roster(0..6));
+            wanted.validators[usize::from(copier)].address = elected(running).address;
+            wanted.check(&Digest::default(), is_a_founder).unwrap();
+            network.absent = keys(&roster(is_absent.then_some(copier)));
+            network.follow(&wanted, 600);
+            assert!(network.keys().is_superset(&keys(&roster([running]))), "beside {copier}");
+        }
     }
+}
+
+fn is_a_founder(identity: &Identity) -> bool {
+    (0..4).any(|operator| elected(operator).identity == *identity)
+}
+
+#[test]
+fn a_newcomer_with_anothers_address_is_named_and_keeps_only_one_leaver_in() {
+    let (mut network, mut wanted) = (Network::new(4), roster([9, 2, 3, 4]));
+    wanted.validators[0].address = "HOST3:7600".into();
+    wanted.check(&Digest::default(), is_a_founder).unwrap();
+    network.absent = keys(&roster([9]));
+    network.follow(&wanted, 400);
+    assert!(network.keys().len() == 4 && network.keys().is_superset(&keys(&roster(2..5))));
+    let named = hindrances(&network.gap(&wanted).unwrap(), &network.ledger, network.height);
+    assert!(named.iter().eq(["no `lattice node --join` answers at HOST3:7600"]), "{named:?}");
+}
+
+/// Either entry may be the copy, and the file is the same. To pay the wrong one would take a stake.
+#[test]
+#[should_panic(expected = "the deposit waits")]
+fn known_issue_a_copied_entry_delays_no_payment() {
+    let (network, mut wanted) = (Network::new(4), roster([0, 1, 2, 3, 3]));
+    for (at, amount) in [(3, 500), (4, -900)] {
+        wanted.validators[at].stake_changes = vec![Payment { number: 0, amount }];
+    }
+    wanted.check(&Digest::default(), is_a_founder).unwrap();
+    let beside_the_copy = network.gap(&wanted).unwrap().stakes;
+    wanted.validators.pop();
+    let due = network.gap(&wanted).unwrap().stakes;
+    assert_eq!(due, [StakeChange { validator: 3, revision: 0, amount: 500 }.into()]);
+    assert_eq!(beside_the_copy, due, "the deposit waits");
 }
