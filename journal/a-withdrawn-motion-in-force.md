@@ -18,3 +18,11 @@ if the changes still stand. So the old guess remains only for motions from befor
 **Test.** `a_change_that_was_made_and_undone_does_not_put_a_withdrawn_motion_in_force`.
 
 **Rerun.** What first showed it passed once on real processes after the fix.
+
+## Older motions
+
+The remaining guess was still a false answer, as a motion that 0.5.0 had withdrawn showed on real processes. Nothing records whether such a motion passed. But either way its changes have been undone, so the commands now say just that, and exit 1.
+
+**Test.** `nor_does_it_if_the_motion_is_older_than_the_record_of_those_that_passed`, which failed before.
+
+**Cost.** A command on an old motion that did pass, and has since been undone, exits 1 too.

@@ -42,12 +42,14 @@ impl Network {
             authorships.extend((0..author.next_serial).map(|serial| (validator, serial)));
             authors.push(author);
         }
-        let may_have_made_it = |motion: &Motion, height| {
-            let (author, serial) = (&authors[usize::from(motion.validator)], motion.serial);
-            author.enacted_from.is_none_or(|from| serial < from)
-                || author.enacted.get(&serial) == Some(&height)
+        let has_made_it = |motion: &Motion, height| {
+            authors[usize::from(motion.validator)].enacted.get(&motion.serial) == Some(&height)
         };
-        let mut guesses = 0;
+        let is_forgotten = |motion: &Motion| {
+            let author = &authors[usize::from(motion.validator)];
+            author.enacted_from.is_none_or(|from| motion.serial < from)
+        };
+        let (mut guesses, mut is_in_doubt) = (0, false);
         for (era, handover) in handovers.iter().enumerate().rev() {
             for run in (1..=MAX_MOTION_CHANGES).flat_map(|length| handover.changes.windows(length))
             {
@@ -59,10 +61,12 @@ impl Network {
                 let mut motion = Motion { validator: 0, serial: 0, changes: run.to_vec() };
                 for &authorship in &authorships {
                     (motion.validator, motion.serial) = authorship;
+                    if motion.id() != *id {
+                        continue;
+                    }
+                    is_in_doubt = is_forgotten(&motion);
                     // Another's motion with the same changes serves as well, for as long as they stand.
-                    if motion.id() == *id
-                        && (may_have_made_it(&motion, handover.header.height) || self.has_made(run))
-                    {
+                    if has_made_it(&motion, handover.header.height) || self.has_made(run) {
                         let earlier = handovers[..era].iter().flat_map(|it| &it.changes);
                         let rules = self.succession.first().rules().after(earlier);
                         let fate = Fate::InForce { height: handover.header.height };
@@ -71,6 +75,12 @@ impl Network {
                 }
             }
         }
+        ensure!(
+            !is_in_doubt,
+            Declined(format!(
+                "motion {id} is not pending, and its changes are not in force: they were made once, by it or by another motion, and a later change has undone them"
+            ))
+        );
         Ok(None)
     }
 
