@@ -13,3 +13,5 @@
 **Cost.** Some current motions must be proposed and approved again.
 
 **What is left.** A change of key before a shard's first block leaves no trace. I first dropped the motions of shards without blocks too. But the stored networks of 0.2.0 to 0.5.0 each have a current motion of just that kind, which must still pass, and two of their tests failed. The two states are the same, so there is no test.
+
+[The handovers closed that](outdated-before-the-first-block.md).

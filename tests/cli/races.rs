@@ -2,7 +2,7 @@
 
 use crate::{
     Folder,
-    released::{Node, secret, start_nodes, unpack},
+    released::{Node, secret, start_nodes, trust_three, unpack},
 };
 use lattice_protocol::{Committee, Secret, Succession};
 use serde_json::{Value, json};
@@ -53,7 +53,16 @@ impl Relay {
 
 impl Network {
     async fn start() -> Self {
-        let folder = unpack("0.1.0.tar.gz");
+        Self::start_in(unpack("0.1.0.tar.gz")).await
+    }
+
+    async fn with_old_motions() -> Self {
+        let folder = unpack("0.5.0-with-old-motions.tar.gz");
+        trust_three(&folder);
+        Self::start_in(folder).await
+    }
+
+    async fn start_in(folder: Folder) -> Self {
         let mut nodes = start_nodes(&folder);
         nodes[0].eventually(&folder, async |api| api.validators().await.ok()).await;
         Self { nodes, folder }
@@ -226,6 +235,23 @@ async fn a_change_that_was_made_and_undone_does_not_put_a_withdrawn_motion_in_fo
     network.run("propose --key v0.key --withdraw", 0);
     network.run(&format!("pending {withdrawn} --wait"), 1);
     network.run(&format!("pending {made} --wait"), 0);
+}
+
+#[tokio::test]
+async fn nor_does_it_if_the_motion_is_older_than_the_record_of_those_that_passed() {
+    let network = Network::with_old_motions().await;
+    let withdrawn = network.folder.read("withdrawn.id");
+    let printed = network.run(&format!("pending {} --wait", withdrawn.trim()), 1);
+    assert!(printed.contains("its changes are not in force"), "{printed}");
+}
+
+#[tokio::test]
+async fn a_motion_that_was_outdated_before_its_shards_first_block_does_not_outlive_the_upgrade() {
+    let network = Network::with_old_motions().await;
+    let outdated = network.folder.read("outdated.id");
+    network.run(&format!("approve {} --key v2.key", outdated.trim()), 1);
+    network.run("pending --wait", 0);
+    network.run("submit --key successor.key --slot 1 --units 9", 0);
 }
 
 #[tokio::test]

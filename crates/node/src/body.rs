@@ -37,6 +37,8 @@ pub struct Body {
     pub is_crowded: bool,
     /// The leader holds finality back, so the era must not end here.
     pub puts_off_changes: bool,
+    /// It counts only in this protocol's first height. See [`lattice_ledger::Ledger::has_motion_outdated_by`].
+    pub drops_producers_motions: bool,
 }
 
 /// Reports or readings of one block name it once, which saves a third.
@@ -87,6 +89,7 @@ struct Packed {
     skipped: Signers,
     is_crowded: bool,
     puts_off_changes: bool,
+    drops_producers_motions: bool,
 }
 
 impl Body {
@@ -100,16 +103,30 @@ impl Body {
         is_crowded: bool,
     ) -> Bytes {
         let beacon = leader.beacon(network, view);
-        let (petitions, skipped) = (petitions.to_vec(), skipped.iter().copied().collect());
-        let (entries, puts_off_changes) = (Entries::of(entries), false);
-        let packed = Packed { beacon, entries, petitions, skipped, is_crowded, puts_off_changes };
+        let packed = Packed {
+            beacon,
+            entries: Entries::of(entries),
+            petitions: petitions.to_vec(),
+            skipped: skipped.iter().copied().collect(),
+            is_crowded,
+            puts_off_changes: false,
+            drops_producers_motions: false,
+        };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
 
     /// Takes what [`Self::encode`] has made.
     pub fn putting_off_changes(bytes: &[u8]) -> Bytes {
-        let packed = postcard::from_bytes(bytes).expect("it is our own");
-        let packed = Packed { puts_off_changes: true, ..packed };
+        Self::amended(bytes, |packed| Packed { puts_off_changes: true, ..packed })
+    }
+
+    /// Likewise.
+    pub fn dropping_producers_motions(bytes: &[u8]) -> Bytes {
+        Self::amended(bytes, |packed| Packed { drops_producers_motions: true, ..packed })
+    }
+
+    fn amended(bytes: &[u8], amend: impl FnOnce(Packed) -> Packed) -> Bytes {
+        let packed = amend(postcard::from_bytes(bytes).expect("it is our own"));
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
 
@@ -122,6 +139,7 @@ impl Body {
             skipped,
             is_crowded,
             puts_off_changes,
+            drops_producers_motions,
         } = postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
@@ -142,6 +160,7 @@ impl Body {
             skipped: skipped.iter().collect(),
             is_crowded,
             puts_off_changes,
+            drops_producers_motions,
         })
     }
 

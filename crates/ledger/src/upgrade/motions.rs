@@ -2,7 +2,7 @@
 
 use super::recode;
 use crate::{
-    OpenMotion,
+    Ledger, OpenMotion,
     governance::{Enactments, Governance, OPEN_FOR_US},
     lapsing::Lapsing,
     payments::Payments,
@@ -10,7 +10,28 @@ use crate::{
     shard::Shard,
 };
 use lattice_frozen::{Inheritance, inheritance as old};
-use lattice_protocol::{Change, Signers, ValidatorId};
+use lattice_protocol::{Change, Handover, Signers, ValidatorId};
+use std::sync::Arc;
+
+impl Ledger {
+    /// Whether it changed a shard that an older open motion gives a producer. A change before a shard's
+    /// first block left no trace in an earlier protocol's ledger, so this one's first batch must say so.
+    pub fn has_motion_outdated_by(&self, handover: &Handover) -> bool {
+        let altered = Altered::by(&handover.changes);
+        self.open_motions()
+            .filter(|open| open.expires_us <= handover.header.time_us + OPEN_FOR_US)
+            .any(|open| new_producers(open).any(|change| altered.upsets(change)))
+    }
+
+    pub fn drop_producers_motions(&mut self) {
+        let open = &mut Arc::make_mut(&mut self.governance).open;
+        open.retain(|_, open| new_producers(open).next().is_none());
+    }
+}
+
+fn new_producers(open: &OpenMotion) -> impl Iterator<Item = &Change> {
+    open.motion.changes.iter().filter(|change| matches!(change, Change::Producer { .. }))
+}
 
 pub(super) fn inherit(ledger: &Inheritance) -> Governance {
     let old = &ledger.governance;

@@ -144,6 +144,9 @@ impl State {
         if body.puts_off_changes {
             ledger.put_off_changes(self.header.height + 1);
         }
+        if body.drops_producers_motions && self.frozen.is_some() {
+            ledger.drop_producers_motions();
+        }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
         let header =
             Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
