@@ -6,7 +6,7 @@ use lattice_testnet::{
     sim::{Timing, simulate, simulate_with},
     summary::Summary,
 };
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 fn run(name: &str, change: impl FnOnce(&mut Scenario)) -> Summary {
     let mut scenario = BuiltIn::find(name).unwrap().scenario();
@@ -115,16 +115,43 @@ fn nor_does_more_noise_for_longer() {
     assert_no_suspects("duration = '900s'\nhardware.jitter = 0.5");
 }
 
+#[test]
+fn nor_do_shared_cores_slow_data_or_distance() {
+    for setting in [
+        "hardware.core_share = 0.3",
+        "hardware.core_share = 0.4",
+        "hardware.core_share = 0.5",
+        "traffic = { fetch = '2s', fetched_shards = 1 }",
+        "groups.far = { count = 20 }
+        event = [{ at = '0s', kind = 'lag', group = 'far', delay = '500ms', loss = 0.1 }]",
+    ] {
+        assert_no_suspects(&format!("duration = '1h'\n{setting}"));
+    }
+}
+
+#[test]
+fn most_of_a_third_that_steadily_claims_to_be_faster_are_flagged() {
+    let suspects = suspects(
+        "duration = '1h'
+        groups.liars = { count = 19, pick = 'first' }
+        event = [{ at = '0s', kind = 'co-scale', group = 'liars', factor = 0.25 }]",
+    );
+    assert!(suspects.len() >= 13 && suspects.iter().all(|&id| id < 19), "{suspects:?}");
+}
+
 fn assert_no_suspects(setting: &str) {
+    assert_eq!(suspects(setting), BTreeSet::new(), "{setting}");
+}
+
+/// At any height.
+fn suspects(setting: &str) -> BTreeSet<u16> {
     let text = &format!("{setting}\nnetwork = {{ validators = 60, shards = 4, checkers = 10 }}");
-    let (plan, mut has_suspects) = (Plan::new(Scenario::parse(text).unwrap()), false);
+    let (plan, mut suspects) = (Plan::new(Scenario::parse(text).unwrap()), BTreeSet::new());
     simulate_with(
         plan,
         Timing::default(),
         |_, _| {},
-        |ledger, _| {
-            has_suspects |= (0..60).any(|id| ledger.is_suspected_co_scaler(id));
-        },
+        |ledger, _| suspects.extend((0..60).filter(|&id| ledger.is_suspected_co_scaler(id))),
     );
-    assert!(!has_suspects, "honest validators were suspected");
+    suspects
 }

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::AlarmKind;
+use lattice_ledger::{AlarmKind, Ledger};
 use lattice_protocol::*;
 
 const VALIDATORS: u16 = 30;
@@ -279,13 +279,46 @@ fn a_third_does_not_move_a_running_reference_across_a_gap_in_the_speeds() {
     }
 }
 
-/// Its readings come later than it claims, but so do those of a quick machine that is far away or busy.
+/// Blocks of 200 and 600 ms take turns, and all claim the reference's speed. `answer_ms` gives the age
+/// of a block at which a validator's reading is logged.
+fn ledger_after(answer_ms: impl Fn(ValidatorId, u64) -> u64) -> Ledger {
+    let mut net = Net::new(9, 1, 8);
+    for length_ms in [200, 600].repeat(40) {
+        let block = net.submit();
+        let mut due = Vec::from_iter((0..9).map(|by| (answer_ms(by, length_ms), by)));
+        due.sort_unstable();
+        let mut age_ms = 0;
+        for together in due.chunk_by(|one, next| one.0 == next.0) {
+            let readings = together.iter().map(|it| read(it.1, block, valid(length_ms)));
+            net.after((together[0].0 - age_ms) * 1000, &Vec::from_iter(readings));
+            age_ms = together[0].0;
+        }
+    }
+    net.ledger
+}
+
+fn suspects(ledger: &Ledger) -> Vec<ValidatorId> {
+    (0..9).filter(|&it| ledger.is_suspected_co_scaler(it)).collect()
+}
+
+/// The others are further away, so that its readings always count.
+fn beside_distant_ones(own_ms: fn(u64) -> u64) -> Ledger {
+    ledger_after(|by, length_ms| if by == 0 { own_ms(length_ms) } else { length_ms + 3000 })
+}
+
+#[test]
+fn a_steady_claim_to_be_faster_is_flagged_and_distance_or_a_common_cause_is_not() {
+    assert_eq!(suspects(&beside_distant_ones(|ms| 5 * ms)), [0]);
+    assert_eq!(suspects(&beside_distant_ones(|ms| 3 * ms + 1000)), [0]);
+    assert_eq!(suspects(&beside_distant_ones(|ms| ms + 2400)), [0; 0]);
+    assert_eq!(suspects(&ledger_after(|_, ms| 5 * ms)), [0; 0]);
+}
+
+/// It takes five times as long as it claims, and holds each reading back until it is 2.4 s late.
 #[test]
 #[should_panic(expected = "it is no suspect")]
-fn known_issue_a_steady_claim_to_be_faster_is_flagged() {
-    let mut net = Net::cold(rules(VALIDATORS, 3, 10));
-    net.log_one(net.hello(0, PROBE_NS / 5));
-    net.greet(1..VALIDATORS);
-    run(&mut net, 100, |v| Some(if v == 0 { (0.2, 0.2) } else { (1.0, 1.0) }));
-    assert!(net.ledger.is_suspected_co_scaler(0), "it is no suspect");
+fn known_issue_a_liar_that_poses_as_a_distant_machine_is_flagged() {
+    let with_a_liar = beside_distant_ones(|ms| (5 * ms).max(ms + 2400));
+    assert!(with_a_liar == beside_distant_ones(|ms| ms + 2400));
+    assert_eq!(suspects(&with_a_liar), [0], "it is no suspect");
 }
