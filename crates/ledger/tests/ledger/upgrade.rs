@@ -240,16 +240,34 @@ fn nothing_that_protocol_3_held_is_lost() {
     );
 }
 
-/// Its plain timeout is the same as a liar's, and sparing liars would let one force a second rejection.
-#[test]
-#[should_panic(expected = "an honest lane is benched")]
-fn known_issue_an_earlier_protocols_honest_objector_is_not_benched() {
+/// Validator 0 has vouched for the block and validator 1 has timed out. These others then measure it.
+fn after_an_old_dispute(others: &[ValidatorId], truth: Reading) -> (Net, Verdict) {
     let reports =
         vec![evidence(0, Role::Backer, valid(990)), evidence(1, Role::Checker, timeout())];
     let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
     net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
-    net.read_all(&[2], block, valid(990));
-    net.report_all(&[2], block, valid(990).guarded());
-    assert_eq!(net.verdict_within(60).slashed, [0; 0]);
-    assert!(net.benched(1).is_none(), "an honest lane is benched");
+    net.read_all(others, block, truth);
+    let verdict = net.report_all(others, block, truth.guarded()).verdicts.pop();
+    let verdict = verdict.unwrap_or_else(|| net.verdict_within(60));
+    (net, verdict)
+}
+
+/// Today's lanes open no dispute on a short block, so only a liar loses by that.
+#[test]
+fn an_earlier_protocols_unslashed_party_may_still_vouch_but_force_no_second_rejection() {
+    for (party, truth) in [(1, valid(990)), (0, overrun())] {
+        let (net, verdict) = after_an_old_dispute(&[2], truth);
+        assert_eq!(verdict.slashed, [0; 0]);
+        assert!(net.ledger.validator(party).may_vouch(), "an honest lane cannot vouch");
+        assert!((0..4).filter(|&it| !net.ledger.may_open(it)).eq([party]));
+    }
+}
+
+/// Its plain timeout is the same as a liar's, and P3 lets the block pass only if it is slashed.
+#[test]
+#[should_panic(expected = "an honest lane is slashed")]
+fn known_issue_an_earlier_protocols_honest_objector_is_not_slashed() {
+    let (_, verdict) = after_an_old_dispute(&[2, 3], valid(990));
+    assert_eq!(verdict.decision, Accept);
+    assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
 }
