@@ -10,6 +10,8 @@
 
 **Tests.** `a_copied_address_keeps_no_running_newcomer_out`, which was the known issue, now with seated copiers and copiers who arrive. `a_newcomer_with_anothers_address_is_named…` replaces the case that expected a clash.
 
+**Rerun.** On real processes the newcomer had no seat after 200 s before the fix. With it, it was seated and ready.
+
 **Cost.** The true newcomer waits 64 heights for the copier, as for any who is absent. A mistaken address is named only then.
 
 ## A copied entry still delays payments
