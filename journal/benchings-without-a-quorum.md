@@ -15,3 +15,12 @@ The retelling has moved into the ledger, which tries it on each such verdict.
 **Open.** Verdicts of protocol 5 stay as they are. A dispute with backers and a quorum of plain reports, but none from a lane, is still retold by protocol 4's rule.
 
 **Test.** `a_dispute_without_a_quorum_is_retold_as_the_ledger_judged_it` sweeps the numbers of readers and of those who lack the data. It replaces an expected failure on a made-up verdict.
+
+## A quorum of plain reports
+
+Such a dispute is now noted in the same way, by deleting the condition on the quorum. `so_is_one_with_a_quorum_of_plain_reports` failed before: it named the opener where the backers were benched.
+The hostile logs' check, which allowed a note only without a quorum, now also allows it where no report is guarded. It still demands that the note change the retelling.
+
+**Cost.** Released verifiers check such a verdict's proof and signatures, and do not recompute it. That takes a dispute in which no lane reported.
+
+**Old verdicts cannot be mended.** Those of protocol 5 are final, and keep neither their class nor their votes.

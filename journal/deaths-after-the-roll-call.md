@@ -19,3 +19,9 @@
 | A roll call of four or eight heights for all | On quick heights that is about a second, and starved lanes have put vacatings off with 16 |
 | Count the skipped as absent | A lying leader could block every vacating |
 | Only stayers vote for the era's last batch | From seven to five, all five would be needed, and the log would halt where it now goes on |
+
+## Why the old set cannot take over again
+
+Of six seats, seat 3 is vacated. Seat 5 is silent throughout, and seat 4 falls silent after the era's last vote. Seats 0 to 3 are still a quorum of the old set, so they could take the vacating back.
+But the handover is final, and clients may hold its proof, after which they accept only the new set's signatures. Its quorum is four of seats 0, 1, 2, 4 and 5. So going back would change what is final (P2), and P5 says to wait.
+No wait before the handover helps, since up to seat 4's last message the log is that of a run in which it lives, and there the vacating must pass. The case is now listed under what no design can do.

@@ -1,7 +1,7 @@
 //! Whom a verdict benched, retold from its reports.
 
 use crate::{BenchCause, Class, Sanction, sanctions::sanctions};
-use lattice_protocol::{Alarm, Evidence, Finding, Note, Reason, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{Evidence, Finding, Note, Reason, Role, Rules, ValidatorId, Verdict};
 use lattice_rules::{Claim, judge};
 
 /// An earlier protocol could open a dispute with no objection, and a witness then object first.
@@ -46,10 +46,10 @@ fn note_of(class: Class) -> Note {
     }
 }
 
-/// A verdict keeps no votes, so without a quorum its reports may not show the `class` by which it
-/// benched. Only then is that noted, since released verifiers recompute no verdict with an extension.
+/// A verdict keeps no votes, so without a lane's report or a quorum it may not show the `class` by which
+/// it benched. Only then is that noted, since released verifiers recompute no verdict with an extension.
 pub(crate) fn note_class(rules: &Rules, verdict: &mut Verdict, class: Option<Class>) {
-    let Some(class) = class.filter(|_| verdict.alarm == Some(Alarm::NoQuorum)) else { return };
+    let Some(class) = class else { return };
     let benched = |it: &Verdict| Vec::from_iter(benchings(rules, it).iter().map(|it| it.validator));
     let noted =
         Verdict { extension: verdict.extension.clone().and(note_of(class)), ..verdict.clone() };

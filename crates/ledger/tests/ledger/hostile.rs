@@ -95,7 +95,8 @@ proptest! {
             if !verdict.extension.is_empty() {
                 let classes = [Note::Short, Note::Bad].map(|note| Extension::default().and(note));
                 prop_assert!(classes.contains(&verdict.extension));
-                prop_assert_eq!(verdict.alarm, Some(Alarm::NoQuorum));
+                let are_all_plain = verdict.reports.iter().all(|it| !it.reading().is_guarded());
+                prop_assert!(verdict.alarm == Some(Alarm::NoQuorum) || are_all_plain);
                 let bare = Verdict { extension: <_>::default(), ..verdict.clone() };
                 let benched = |it| Vec::from_iter(benchings(&rules, it).iter().map(|it| it.validator));
                 prop_assert_ne!(benched(&verdict), benched(&bare));

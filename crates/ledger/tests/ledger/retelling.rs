@@ -31,3 +31,28 @@ fn a_dispute_without_a_quorum_is_retold_as_the_ledger_judged_it() {
     }
     assert!([Note::Short, Note::Bad].iter().all(|&note| notes.iter().any(|it| it.has(note))));
 }
+
+/// No lane has a part in it, so nothing shows its protocol.
+#[test]
+fn so_is_one_with_a_quorum_of_plain_reports() {
+    for (reporters, truth_ms) in (4..=7).flat_map(|it| (8..30).map(move |ms| (it, 100 * ms))) {
+        for read in [valid(900), overrun()] {
+            let mut net = Net::new(11, 2, 3);
+            let block = net.submit();
+            let order = net.order(block);
+            net.report_all(&order[..3], block, valid(900));
+            net.report_all(&order[3..4], block, timeout());
+            net.read_all(&order[4..], block, read);
+            let verdict =
+                net.report_all(&order[4..][..reporters], block, valid(truth_ms)).verdicts.pop();
+            let verdict = verdict.unwrap_or_else(|| net.verdict_within(60));
+            assert_eq!(
+                Vec::from_iter(
+                    benchings(net.ledger.rules(), &verdict).iter().map(|it| it.validator)
+                ),
+                Vec::from_iter((0..11).filter(|&id| net.ledger.validator(id).benchings > 0)),
+                "{reporters} read {read:?}, and report {truth_ms} ms"
+            );
+        }
+    }
+}
