@@ -316,3 +316,18 @@ fn a_short_blocks_dispute_needs_no_loan_to_go_before_blocks_of_its_own_age() {
         assert!(!net.called(block, Seated).is_empty());
     }
 }
+
+#[test]
+fn the_dispute_of_the_block_with_less_time_left_goes_first_though_it_opened_later() {
+    let mut net = net();
+    let older = net.act(Net::objected).0;
+    let younger = net.act(|net| net.backed().0);
+    let free = net.net.unreported(older);
+    let objector = net.net.silent(younger).into_iter().find(|id| free.contains(id)).unwrap();
+    net.report(&[objector], younger, timeout());
+    for block in [younger, older] {
+        assert_eq!(net.act(|net| net.read_until_band(block, valid(400))).opened, [block]);
+    }
+    net.log([]);
+    assert!(booked_duty(&net, older).rank < booked_duty(&net, younger).rank);
+}
