@@ -7,7 +7,7 @@ use crate::{
     roster::Roster,
     waits::long_silence_us,
 };
-use lattice_protocol::{Reason, Rules, ValidatorId};
+use lattice_protocol::{Reading, Reason, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// The last resort for a block that no one answers.
@@ -82,6 +82,17 @@ fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<
     } else {
         (cast - ayes > rules.faulty()).then_some(Class::Bad)
     }
+}
+
+/// B4. Where `n = 3f`, a block near the far limit can split a quorum into `f` and `f`. If more than can
+/// lie have found it longer than any sound machine finds a good block, P7 needs no wait for the rest.
+pub(crate) fn is_no_good_one(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
+    let may_be_good = |&(&id, reading): &(&ValidatorId, &Reading)| {
+        open.vote(id).is_for() && 2 * reading.estimate_us() < 3 * rules.back_limit_us
+    };
+    open.polled_us.is_some_and(|polled_us| now_us >= polled_us + PATIENCE_US)
+        && open.count_votes(Vote::is_cast)
+            > rules.faulty() + open.readings.iter().filter(may_be_good).count()
 }
 
 /// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.

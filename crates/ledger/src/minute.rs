@@ -16,7 +16,7 @@ const HEIGHTS_BESIDE: u64 = 6;
 /// The same with one more round of answers.
 pub const HEIGHTS_WITH_A_ROUND: u64 = HEIGHTS_BESIDE + 3;
 
-/// What a block may wait for. The first four are part of the protocol.
+/// What a block may wait for. The first five are part of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// D3: reports that could only slash more liars.
@@ -25,6 +25,8 @@ pub enum Wait {
     LongRun,
     /// D3: reports without which no party is slashed.
     FirstSlash,
+    /// B4: the votes that would break its tie, though it is known not to be good.
+    Tie,
     /// D3: validators who could save it, but have long been unheard.
     Unheard,
     /// W8: lying backers who have yet to vouch.
@@ -48,7 +50,7 @@ impl Wait {
             Self::Reports => for_the_log_us,
             Self::LongRun => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
             // The ledger does not know how long the block has waited at the door.
-            Self::FirstSlash => for_the_log_us.max(20 * SECOND_US),
+            Self::FirstSlash | Self::Tie => for_the_log_us.max(20 * SECOND_US),
             // For the hold after a restart.
             Self::Unheard => 36 * SECOND_US,
             // For an objection and a dispute.

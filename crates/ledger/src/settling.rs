@@ -1,8 +1,8 @@
 //! A block's steps from its votes to a dispute: backing, class, opening and band (B2, N2 to N4, D1).
 
 use crate::{
-    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, SECOND_US, Vote, band,
-    class, closing, margins,
+    Band, Class, Dispute, Effects, Ledger, OpenBlock, PATIENCE_US, Phase, SECOND_US, Vote, Wait,
+    band, class, closing, margins,
 };
 use lattice_protocol::{BlockRef, Evidence, Role, Rules, ValidatorId};
 use lattice_rules::Claim;
@@ -72,7 +72,12 @@ impl Ledger {
         let (open, now_us) = (&self.blocks[block], self.now_us);
         let contester = open.held.keys().copied().find(|&id| self.may_open(id));
         let is_contested = contester.is_some() || open.dispute().is_some();
-        let Some(class) = class::of(rules, &self.roster, open, is_contested, now_us) else {
+        let given_up = || {
+            let is_time = || self.closing(open).time_left_us(open, Wait::Tie) == 0;
+            (class::is_no_good_one(rules, open, now_us) && is_time()).then_some(Class::Bad)
+        };
+        let class = class::of(rules, &self.roster, open, is_contested, now_us);
+        let Some(class) = class.or_else(given_up) else {
             // P3: an objection must get its window even if no class will come.
             let is_time = now_us >= open.answered_us + PATIENCE_US
                 && now_us + rules.window_us >= open.logged_us + LEAST_UNANSWERED_AGE_US;

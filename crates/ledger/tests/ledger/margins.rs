@@ -130,6 +130,22 @@ fn so_it_has_if_the_silent_answer_other_blocks() {
     assert_eq!(decision_while_they_answer_others(&mut net, block, &silent), Decision::Accept);
 }
 
+/// Of six, two are for it and two read over 2 s. Those may lie, unless a third reads 1.5 s or more.
+#[test]
+fn a_block_that_splits_a_quorum_near_twice_the_limit_waits_for_the_rest_only_if_it_may_be_good() {
+    for time_ms in [400, 1401, 1499, 1500, 1750, 2000] {
+        let mut net = Net::new(6, 1, 3);
+        let block = net.submit();
+        net.log(&[read(0, block, valid(1300)), read(1, block, valid(time_ms))]);
+        net.read_all(&[2, 3], block, valid(2100));
+        for _ in 0..50 {
+            net.greet([4, 5]);
+            net.wait(1);
+        }
+        assert_eq!(net.ledger.verdict_count(), u64::from(time_ms >= 1500), "{time_ms} ms");
+    }
+}
+
 /// A backed block that a third approves and a third cannot run. Any of the thirds may be the liars,
 /// so it may be good, or invalid. Returns the silent third.
 fn deadlocked(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
