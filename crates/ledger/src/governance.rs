@@ -373,6 +373,11 @@ impl Governance {
                 && self.coming_changes().any(|it| it.retires_keys() == Some(validator)))
     }
 
+    /// Whether the next height's handover retires keys. It can then no longer wait for their reports.
+    pub fn are_keys_retired_next(&self) -> bool {
+        self.leavers_refused_from_us == Some(0) || !self.vacating.is_empty()
+    }
+
     /// The id of an approved motion that vacates seats, and retires this one's keys.
     fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
         let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());

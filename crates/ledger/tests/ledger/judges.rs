@@ -351,3 +351,56 @@ fn a_leavers_refused_report_is_still_its_vote() {
     assert!(!net.open(block).has_reported(0) && !net.ledger.wants(&vouch));
     assert_eq!(net.read_all(&[1, 2], block, valid(400)).verdicts.len(), 1);
 }
+
+/// Of four, validator 0 has asked for new keys, and a report of its own has put that off.
+fn with_a_detained_leaver() -> (Net, BlockRef) {
+    let mut net = Net::new(4, 1, 1);
+    let first = net.submit();
+    net.log(&[report(0, first, valid(400))]);
+    propose(&mut net, 0, &[keys(0, 0)]).unwrap();
+    net.end_era();
+    net.read_all(&[1, 2], first, valid(400));
+    let block = net.submit();
+    (net, block)
+}
+
+/// The leaver's software signs plain reports, and sends one for as long as it may count.
+#[test]
+fn a_dispute_that_cannot_do_without_a_leavers_plain_report_gets_it() {
+    let cases =
+        [(valid(400), timeout(), Decision::Accept), (timeout(), valid(400), Decision::Reject)];
+    for ((truth, lie, decision), sent_s) in
+        cases.into_iter().flat_map(|it| (0..20).map(move |s| (it, s)))
+    {
+        let (mut net, block) = with_a_detained_leaver();
+        net.log(&[report(3, block, lie), read(1, block, truth), read(2, block, truth)]);
+        let plain = report(0, block, truth);
+        let verdict = (0..55).find_map(|second| {
+            let is_sent = second >= sent_s && net.ledger.admissibility(&plain).may_count();
+            let lanes = [1, 2].map(|by| guarded(by, block, truth));
+            let entries = Vec::from_iter(lanes.into_iter().chain(is_sent.then_some(plain)));
+            net.after(SECOND, &entries).verdicts.pop()
+        });
+        let verdict = verdict.expect("a verdict within the minute");
+        assert_eq!((verdict.decision, verdict.slashed), (decision, vec![3]), "sent at {sent_s} s");
+    }
+}
+
+#[test]
+fn such_a_report_never_outlives_its_authors_era() {
+    for sent_at in 120..=128 {
+        let (mut net, block) = with_a_detained_leaver();
+        net.log(&[
+            report(3, block, timeout()),
+            report(1, block, valid(400)),
+            read(2, block, valid(400)),
+        ]);
+        net.wait(12);
+        for height in 120..=128 {
+            net.log(&Vec::from_iter((height == sent_at).then(|| report(0, block, valid(400)))));
+            net.ledger.govern(height, &[]);
+        }
+        assert_eq!(net.open(block).has_reported(0), sent_at < 128);
+        assert_eq!(net.ledger.handover().is_some(), sent_at == 128);
+    }
+}
