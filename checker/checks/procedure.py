@@ -13,6 +13,7 @@ from checker.formats import Json, Place
 
 RATIOS_PPM = range(100_000, 10_000_001)
 DUE_AGE_US = 55_000_000
+LEAST_DUE_AGE_US = 45_000_000
 PATIENCE_US = 12_000_000
 REJECTING_MARGIN = 33
 
@@ -148,6 +149,17 @@ def _may_be_cut(history: History, verdict: Json, votes: list[Json]) -> bool:
     )
 
 
+def _due_age_us(history: History, verdict: Json) -> int:
+    """Protocol 6 keeps six heights of the minute. Any log time seen limits the last one."""
+    if _latest_protocol(history) < 6:
+        return DUE_AGE_US
+    times_us = [status.answer["time_us"] for status in history.statuses]
+    times_us += [it[key] for it in history.verdicts.values() for key in ("logged_us", "closed_us")]
+    earlier_us = [us for us in (*times_us, verdict["disputed_us"]) if us < verdict["closed_us"]]
+    height_us: int = verdict["closed_us"] - max(earlier_us, default=verdict["closed_us"])
+    return min(DUE_AGE_US, max(LEAST_DUE_AGE_US, 60_000_000 - 6 * height_us))
+
+
 def _check_window(history: History, verdict: Json, votes: list[Json], findings: Findings) -> None:
     """D2."""
     rules = history.eras.rules_of(verdict)
@@ -155,7 +167,7 @@ def _check_window(history: History, verdict: Json, votes: list[Json], findings: 
     count = len(verdict["reports"])
     may_be_cut = count < formats.quorum(rules) and _may_be_cut(history, verdict, votes)
     if may_be_cut and verdict["disputed_us"] < verdict["logged_us"] + DUE_AGE_US:
-        deadline_us = min(deadline_us, verdict["logged_us"] + DUE_AGE_US)
+        deadline_us = min(deadline_us, verdict["logged_us"] + _due_age_us(history, verdict))
     early_us = deadline_us - verdict["closed_us"]
     findings.expect(
         "window",

@@ -72,6 +72,23 @@ class Checks(unittest.TestCase):
             procedure.check(history, findings)
             self.assertEqual(findings.broken(), broken)
 
+    def test_from_protocol_6_only_slow_heights_cut_a_bad_blocks_window_further(self) -> None:
+        for version, seen_ms, closed_ms, broken in (
+            (5, 46_000, 48_000, ["window"]),
+            (6, 46_000, 48_000, []),
+            (6, 46_001, 48_000, ["window"]),
+            (6, 54_200, 54_999, ["window"]),
+            (6, 35_000, 44_999, ["window"]),
+        ):
+            history, findings = History(Sample().record(), []), Findings()
+            history.genesis = history.genesis | {"version": version}
+            history.statuses[0].answer["time_us"] = seen_ms * 1000
+            cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": closed_ms * 1000}
+            reports = [evidence("checker", report(1, "unfinished", guarded=True))]
+            history.verdicts = {(0, 2): verdicts()[2] | cut | {"reports": reports}}
+            procedure.check(history, findings)
+            self.assertEqual(findings.broken(), broken)
+
     def test_a_few_false_readings_excuse_no_short_window(self) -> None:
         cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": 55_000_000}
         for version, (liars, broken) in product((4, 5), ((2, ["window"]), (4, []))):

@@ -16,13 +16,15 @@ const HEIGHTS_BESIDE: u64 = 6;
 /// The same with one more round of answers.
 pub const HEIGHTS_WITH_A_ROUND: u64 = HEIGHTS_BESIDE + 3;
 
-/// What a block may wait for. The first five are part of the protocol.
+/// What a block may wait for. The first six are part of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     /// D3: reports that could only slash more liars.
     Reports,
-    /// N3: a run that goes on to an objection, so that a bad block's backers can be slashed.
-    LongRun,
+    /// D2: a quorum's reports, though it will be rejected with or without them.
+    Quorum,
+    /// N3: an objection, so that a bad block's backers can be slashed.
+    Objection,
     /// D3: reports without which no party is slashed.
     FirstSlash,
     /// B4: the votes that would break its tie, though it is known not to be good.
@@ -48,7 +50,9 @@ impl Wait {
         let for_a_round_us = HEIGHTS_WITH_A_ROUND * height_us;
         let kept_us = match self {
             Self::Reports => for_the_log_us,
-            Self::LongRun => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
+            // However slow heights are, lying backers must not always escape.
+            Self::Quorum => for_the_log_us.min(15 * SECOND_US),
+            Self::Objection => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
             // The ledger does not know how long the block has waited at the door.
             Self::FirstSlash | Self::Tie => for_the_log_us.max(20 * SECOND_US),
             // For the hold after a restart.
@@ -90,14 +94,14 @@ mod tests {
         let [good, objection] = [rules.back_limit_us * 4 / 5, rules.overrun_us].map(answer);
         let slandered = good + 2 * height_us + good;
         [
-            ("liars draw a slash out", all(Reports).max(all(LongRun)).max(all(FirstSlash))),
+            ("liars draw a slash out", all(Reports).max(all(Objection)).max(all(FirstSlash))),
             ("late backers", all(Backers) + height_us + objection + answer(rules.depth_us)),
             ("late data", all(Data) + good),
             ("silent seats, and a false objection", all(Seats) + slandered),
             ("a wrong plan", all(Plan) + answer(near_limit_us(&rules))),
             ("silent seats, and a tie", all(Seats) + objection + PATIENCE_US),
             ("a dead validator, and a hold", all(Unheard) + HOLD_US),
-            ("a late dispute without a quorum", DUE_AGE_US),
+            ("a late dispute without a quorum", all(Quorum)),
         ]
         .map(|(story, us)| (story, us + HEIGHTS_BESIDE * height_us))
     }
@@ -119,7 +123,7 @@ mod tests {
                 ("a wrong plan", 2700),
                 ("silent seats, and a tie", 2400),
                 ("a dead validator, and a hold", 1000),
-                ("a late dispute without a quorum", 800),
+                ("a late dispute without a quorum", 2500),
             ]
         );
     }

@@ -19,21 +19,21 @@ impl Ledger {
         if open.backers.is_empty() {
             return Some(classed_us);
         }
-        let end_us = |wait: Wait| open.logged_us + wait.time_left_us(0, self.closing(open).step_us);
-        // A block that is late already gains nothing from haste.
-        let least_us = match classed_us < open.logged_us + MINUTE_US {
-            true => (classed_us + PATIENCE_US).min(end_us(Wait::Reports)),
-            false => classed_us + PATIENCE_US,
-        };
         // Those who have passed are still running it. That is not worth their lanes once its backers are caught.
         let is_worth_it = open.votes.contains(&Vote::Refuses)
             && open.backers.iter().any(|&id| self.validator(id).may_vouch());
         let longest_us = || {
             let run_us = self.median_ratio().scale(self.rules_of(open).check_depth_us() as u32);
-            let wait_us = Rules::slowest_answer_us(run_us.min(BLOCK_LIFE_US));
-            (classed_us + wait_us).min(end_us(Wait::LongRun))
+            Rules::slowest_answer_us(run_us.min(BLOCK_LIFE_US))
         };
-        Some(if is_worth_it { least_us.max(longest_us()) } else { least_us })
+        let wait_us = if is_worth_it { PATIENCE_US.max(longest_us()) } else { PATIENCE_US };
+        let age_us = classed_us - open.logged_us;
+        // A block that is late already gains nothing from haste.
+        let left_us = match age_us < MINUTE_US {
+            true => Wait::Objection.time_left_us(age_us, self.closing(open).step_us),
+            false => PATIENCE_US,
+        };
+        Some(classed_us + wait_us.min(left_us))
     }
 
     fn median_ratio(&self) -> Log2 {

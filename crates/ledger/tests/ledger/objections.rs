@@ -166,3 +166,31 @@ fn no_flood_denies_a_dispute_to_an_objector_who_has_reported_on_nothing_else() {
         assert_eq!(effects.opened, [block], "beside {disputes} disputes of {age_s} s");
     }
 }
+
+/// Of 30, the votes come at this age, and an objection so much later. No one else reports.
+fn unanswered_dispute(step_ms: u64, classed_s: u64, objected_s: u64) -> Verdict {
+    let mut net = Net::new(30, 3, 5);
+    let (block, _) = net.backed();
+    let silent = net.silent(block);
+    let verdict = (1..1000).find_map(|height| {
+        let since = |age_s| height * step_ms >= age_s * 1000;
+        let passes = silent.iter().filter(|_| since(classed_s)).map(|&by| pass(by, block));
+        let objection = since(classed_s + objected_s).then(|| guarded(silent[0], block, timeout()));
+        net.after(step_ms * 1000, &Vec::from_iter(passes.chain(objection))).verdicts.pop()
+    });
+    verdict.expect("a verdict")
+}
+
+#[test]
+fn a_bad_blocks_dispute_that_opens_late_and_gets_no_quorum_keeps_its_minute() {
+    for step_ms in [500, 1000, 1500, 2000, 2500] {
+        for (classed_s, objected_s) in (10..45).flat_map(|it| [3, 7, 11].map(|s| (it, s))) {
+            let verdict = unanswered_dispute(step_ms, classed_s, objected_s);
+            let age_ms = (verdict.closed_us - verdict.logged_us) / 1000;
+            let case = format!("{step_ms} ms, {classed_s} s + {objected_s} s: {age_ms} ms");
+            // Five more heights log the block and serve its verdict.
+            assert!(age_ms + 5 * step_ms <= 60_000, "late at {case}");
+            assert!(age_ms >= 45_000, "cut too short at {case}");
+        }
+    }
+}
