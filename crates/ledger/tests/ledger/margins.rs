@@ -130,6 +130,26 @@ fn so_it_has_if_the_silent_answer_other_blocks() {
     assert_eq!(decision_while_they_answer_others(&mut net, block, &silent), Decision::Accept);
 }
 
+/// The last few of its order vote, so no walk has a margin.
+#[test]
+fn a_block_that_no_quorum_answers_is_accepted_only_if_over_a_third_vouch_for_it_unopposed() {
+    for (validators, faulty) in [(4, 1), (6, 2), (30, 10), (31, 10)] {
+        let accepted_at_s = |further_ms: &[u64]| {
+            let mut net = Net::new(validators, 1, validators - 1);
+            let block = net.submit();
+            let times_ms = std::iter::repeat_n(&400, faulty).chain(further_ms);
+            let votes = net.order(block).into_iter().rev().zip(times_ms);
+            net.log(&Vec::from_iter(votes.map(|(by, &ms)| read(by, block, valid(ms)))));
+            (1..=60).find(|_| !net.wait(1).accepted.is_empty())
+        };
+        assert_eq!(accepted_at_s(&[1000]), Some(28), "of {validators}");
+        assert_eq!(accepted_at_s(&[1001]), None, "of {validators}");
+        assert_eq!(accepted_at_s(&[]), None, "of {validators}");
+        // Among fewer these votes are a quorum.
+        assert!(validators < 30 || accepted_at_s(&[400, 400, 1401]).is_none(), "of {validators}");
+    }
+}
+
 /// Of six, two are for it and two read over 2 s. Those may lie, unless a third reads 1.5 s or more.
 #[test]
 fn a_block_that_splits_a_quorum_near_twice_the_limit_waits_for_the_rest_only_if_it_may_be_good() {
