@@ -18,6 +18,8 @@ impl Booking {
         by_turn.sort_by_key(|&block| round.plans[block].turn_us);
 
         limit_hearings(&mut round, &by_turn);
+        // Overdue seats are urgent too, and can fill a slow lane for longer than a window has left.
+        round.ask_at_the_last_chance();
         // In a backlog every block is old, and no lane has time for a run that may not be needed.
         let mut calls =
             if self.are_seats_behind(&round) { Vec::new() } else { round.seat_overdue(&by_turn) };
@@ -125,7 +127,6 @@ fn limit_hearings(round: &mut Round, by_turn: &[usize]) {
 
 /// The few runs that a verdict could otherwise wait for until it is too late.
 fn book_the_urgent(round: &mut Round, by_turn: &[usize]) {
-    round.ask_at_the_last_chance();
     for &block in by_turn {
         round.ask_before_it_is_abandoned(block);
         round.ask_openers(block);

@@ -331,3 +331,42 @@ fn the_dispute_of_the_block_with_less_time_left_goes_first_though_it_opened_late
     net.log([]);
     assert!(booked_duty(&net, older).rank < booked_duty(&net, younger).rank);
 }
+
+#[test]
+fn a_dispute_at_its_last_chance_goes_before_the_seats_of_overdue_blocks() {
+    let mut net = Planned::new(VALIDATORS, 1, 30);
+    let disputed = net.act(quick);
+    (0..14).for_each(|_| net.wait(1));
+    let block = net.act(Net::submit);
+    net.read(&net.called(block, Seated)[2..], block, valid(400));
+    let mut rivals = 0;
+    for _ in 0..14 {
+        net.wait(1);
+        for id in net.called(block, Urgent) {
+            let Some(duty) = net.duty(id, disputed).filter(|it| it.priority == Urgent) else {
+                continue;
+            };
+            assert!(duty.rank < net.duty(id, block).unwrap().rank);
+            rivals += 1;
+        }
+    }
+    assert!(rivals > 0);
+}
+
+/// Only an older dispute's end renews a window, so one that is overtaken runs out.
+#[test]
+fn no_dispute_about_a_good_block_is_given_up_for_a_younger_one() {
+    let mut net = net();
+    let slow = |net: &mut Net| {
+        let block = net.objected().0;
+        net.read_until_band(block, valid(1900));
+        block
+    };
+    let blocks = net.act(|net| [(); 28].map(|()| slow(net)));
+    for block in blocks {
+        assert!(
+            net.called(block, Booked).len() + net.called(block, Seated).len() >= 20,
+            "{block:?}"
+        );
+    }
+}
