@@ -20,4 +20,4 @@ In the third an objection came just as the block turned 55 s old, and so got a w
 - **A split block waits for its tie behind a backlog.** Seven validators, two dead, a minute's outage, and four blocks a minute of 1.2, 1.7 or 2 s: none was late in 300 runs, and the longest wait was 48 s.
 
 **Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
-Figures above that rest on those no longer hold.
+All three are back, and [a late dispute](late-dispute-without-a-quorum.md) now ends sooner too.

@@ -22,4 +22,4 @@
 I first wanted a single deadline with no kinds of wait. But each wait must leave room for what follows it, and that differs from 5 to 38 s.
 
 **Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
-Figures above that rest on those no longer hold.
+All three are back, and [a late dispute](late-dispute-without-a-quorum.md) now ends sooner too.

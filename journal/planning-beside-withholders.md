@@ -41,4 +41,4 @@ Tests: `ever_more_reserves_run_an_old_block…` and the one after it.
 That scenario is close to the lanes' limit: its median block waits 11 s. A harsher one will be late.
 
 **Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
-Figures above that rest on those no longer hold.
+All three are back, and [a late dispute](late-dispute-without-a-quorum.md) now ends sooner too.

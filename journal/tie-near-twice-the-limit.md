@@ -13,5 +13,4 @@ Waiting that long leaves the rest time to save a good block from a noisy machine
 
 **Still open.** If all `f` read under 1.5 s, the log is that of a good block and `f` liars, and it must wait.
 
-**Later.** `c4475039` was [undone](backers-far-down.md#undone), and with it the order of disputes by their blocks' ages, the end of a tie at 40 s, and its change to the wait for an objection.
-Figures above that rest on those no longer hold.
+It was [undone](backers-far-down.md#undone) with the rest of its commit, and is back as a commit of its own.
