@@ -1,15 +1,22 @@
 //! The previous release's node, as a child of this process.
 
-use crate::{config::Config, exit::Unavailable, files::STANDARD_INPUT};
+use crate::{
+    config::Config,
+    exit::Unavailable,
+    files::{self, STANDARD_INPUT},
+};
 use anyhow::Context;
 use clap::ValueEnum;
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal},
+};
 use std::{
     fs::{File, TryLockError},
-    io::ErrorKind,
+    io::{ErrorKind, Write},
     net::{SocketAddr, UdpSocket},
-    os::unix::process::CommandExt,
-    path::Path,
+    os::{fd::AsRawFd, unix::process::CommandExt},
+    path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, Instant},
 };
@@ -25,7 +32,7 @@ pub struct Previous(Child);
 impl Previous {
     /// Starts this program again, and that goes on in [`become_it`].
     pub fn start(program: &Path, config: &Config) -> anyhow::Result<Self> {
-        let mut command = node_command(THIS_PROGRAM.as_ref(), config, |_| true);
+        let mut command = node_command(THIS_PROGRAM.as_ref(), config, &config.genesis, |_| true);
         command.arg("--previous").arg(program).arg(format!("--child-of={}", std::process::id()));
         Ok(Self(command.spawn().context("cannot start the previous release")?))
     }
@@ -107,15 +114,37 @@ pub fn become_it(program: &Path, config: &Config, parent: i32) -> anyhow::Error 
     {
         return anyhow::anyhow!("the node that started this process has gone");
     }
+    let copy = match without_moves(&config.genesis) {
+        Ok(copy) => copy,
+        Err(error) => return error,
+    };
+    let path = copy.as_ref().map(|it| PathBuf::from(format!("/proc/self/fd/{}", it.as_raw_fd())));
+    let genesis = path.as_ref().unwrap_or(&config.genesis);
     // Release 0.4.0 lacks some flags.
-    let failure = node_command(program, config, |flag| knows(program, flag)).exec();
+    let failure = node_command(program, config, genesis, |flag| knows(program, flag)).exec();
     anyhow::Error::from(failure).context(format!("cannot run {}", program.display()))
 }
 
+/// Earlier releases refuse a genesis file with `moved`. The copy is in memory, and outlasts `exec`.
+fn without_moves(genesis: &Path) -> anyhow::Result<Option<File>> {
+    let mut keys: serde_json::Map<_, _> = files::read_json(genesis, "a genesis file")?;
+    if keys.remove("moved").is_none() {
+        return Ok(None);
+    }
+    let mut copy = File::from(memfd_create("genesis.json", MemfdFlags::empty())?);
+    copy.write_all(&serde_json::to_vec(&keys)?)?;
+    Ok(Some(copy))
+}
+
 /// It names no configuration file, which may be a pipe, or have keys that the program refuses.
-fn node_command(program: &Path, config: &Config, knows: impl Fn(&str) -> bool) -> Command {
+fn node_command(
+    program: &Path,
+    config: &Config,
+    genesis: &Path,
+    knows: impl Fn(&str) -> bool,
+) -> Command {
     let mut command = Command::new(program);
-    command.arg("node").arg("--key").arg(&config.key).arg("--genesis").arg(&config.genesis);
+    command.arg("node").arg("--key").arg(&config.key).arg("--genesis").arg(genesis);
     command.arg("--data").arg(&config.data);
     if let Some(record) = &config.signing_record {
         command.arg("--signing-record").arg(record);

@@ -278,6 +278,20 @@ fn the_previous_program_gets_all_settings_even_from_a_pipe() {
 }
 
 #[test]
+fn it_gets_the_genesis_without_the_moves_that_it_would_refuse() {
+    let homes = Homes::new();
+    let plain: serde_json::Value =
+        serde_json::from_str(&homes.folder.read("genesis.json")).unwrap();
+    let moved = serde_json::json!({"3": homes.address(5)});
+    homes.folder.edit_json("genesis.json", |genesis| genesis["moved"] = moved);
+    let previous = r#"case "$*" in *--help) echo --previous;; node*) cat $5 > given;; esac"#;
+    homes.folder.write("script", format!("#!/bin/sh\n{previous}\n"));
+    homes.shell("install script old");
+    homes.folder.run(&format!("node {} --previous ./old", homes.flags(0)), 3);
+    assert_eq!(serde_json::from_str(&homes.folder.read("given")).ok(), Some(plain));
+}
+
+#[test]
 fn a_socket_that_is_not_there_yet_is_no_bad_input_but_a_piped_genesis_is() {
     let homes = Homes::new();
     let node = format!("node {} --previous /bin/true", homes.flags(0));
