@@ -111,7 +111,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         doubts.join("\n  "),
         if is_needless { "leave the nodes that are to be given up out of --ask, and " } else { "" }
     );
-    let anchor = Anchor { forked, ..anchor };
+    let anchor = if forked { Node::anchor_after_fork(folder.clone(), anchor) } else { anchor };
     let anchors = genesis.genesis().anchors.iter().cloned().chain([anchor]).collect();
     let continued = Committee::new(Genesis { anchors, ..genesis.genesis().clone() })?;
     files::create_json(out, 0o644, continued.genesis())?;

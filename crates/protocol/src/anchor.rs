@@ -35,6 +35,11 @@ pub struct Anchor {
     /// The log is known to have forked, so a certificate from before the anchor may be a rival's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub forked: bool,
+    /// After a fork, the earlier verdict roots that are kept too. The hashes that led from them to the
+    /// anchor's are lost, so their verdicts can get no new proofs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub kept_roots: Vec<Digest>,
 }
 
 /// A header and a quorum's notarize votes on it.
@@ -50,9 +55,19 @@ pub struct Notarized {
 impl Anchor {
     /// At the header that `finality` proves, with nothing else to say.
     pub fn at(Finality { header, parent_view, certificate }: Finality, salt: [u8; 32]) -> Self {
-        let (view, salt, (notarized, era_ends, forked)) =
+        let (view, salt, (notarized, era_ends, forked, kept_roots)) =
             (header.view, HexBytes(salt), <_>::default());
-        Self { header, view, parent_view, certificate, notarized, salt, era_ends, forked }
+        Self {
+            header,
+            view,
+            parent_view,
+            certificate,
+            notarized,
+            salt,
+            era_ends,
+            forked,
+            kept_roots,
+        }
     }
 
     /// For a new anchor.
@@ -76,7 +91,15 @@ impl Anchor {
         let parts =
             [previous, &finalized, &notarized, &self.salt].into_iter().chain(&self.era_ends);
         let forked: &[u8] = if self.forked { b"forked" } else { b"" };
-        Digest::of(&[b"lattice-history", &Vec::from_iter(parts.flat_map(|it| it.0)), forked])
+        let kept = Vec::from_iter(self.kept_roots.iter().flat_map(|it| it.0));
+        Digest::of(&[b"lattice-history", &Vec::from_iter(parts.flat_map(|it| it.0)), forked, &kept])
+    }
+
+    /// Whether an earlier header with this root may be of the other side of a fork.
+    pub(crate) fn doubts(&self, verdict_root: &Digest) -> bool {
+        self.forked
+            && self.header.verdict_root != *verdict_root
+            && !self.kept_roots.contains(verdict_root)
     }
 
     /// Whether the handover is of a history that forked before the anchor.

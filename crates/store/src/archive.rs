@@ -13,7 +13,9 @@ mod salvage;
 mod scrub;
 mod spare;
 mod tree;
+mod unlisted;
 mod verdicts;
+mod vouchers;
 
 pub use flushed::Latest;
 pub use holes::Page;
@@ -117,7 +119,7 @@ impl Archive {
     /// Puts back verdicts that follow `before`, and are proved to be in the tree of a [`Lack`].
     pub fn restore(&self, before: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
-        self.0.flushed.restore(before, verdicts).map(drop)
+        self.0.flushed.restore(before, verdicts)
     }
 
     /// Before [`Self::skip_to`]: hashes of that tree which prove the verdicts so far. Else those would

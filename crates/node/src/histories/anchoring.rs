@@ -62,10 +62,28 @@ pub fn anchor_in(
         (last.clone(), HexBytes(salt));
     era_ends.truncate(era_of(view) as usize);
     let forked = records.iter().any(|record| matches!(record, Record::Fork(_)));
-    Ok(Some(Anchor { header, view, parent_view, certificate, notarized, salt, era_ends, forked }))
+    let kept_roots = Vec::new();
+    Ok(Some(Anchor {
+        header,
+        view,
+        parent_view,
+        certificate,
+        notarized,
+        salt,
+        era_ends,
+        forked,
+        kept_roots,
+    }))
 }
 
 impl Node {
+    /// The folder's `anchor`, if the log is known to have forked (rule A5).
+    pub fn anchor_after_fork(disk: Arc<dyn Disk>, anchor: Anchor) -> Anchor {
+        let vouchers = Archive::vouchers_in(disk);
+        let kept_roots = vouchers.iter().map(|it| it.header.verdict_root).collect();
+        Anchor { forked: true, kept_roots, ..anchor }
+    }
+
     /// The view of a batch after the anchor's final one that the folder has only a certificate of.
     pub fn batch_lacking(
         genesis: &Committee,

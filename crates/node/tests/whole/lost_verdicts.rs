@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, handovers, pass};
 use lattice_node::{Message, Node, Tap, Wait, anchor_in};
-use lattice_protocol::{Change, Proof, ValidatorId, era_of};
+use lattice_protocol::{Change, Committee, Genesis, Proof, ValidatorId, era_of};
 use lattice_store::{DataFile, Disk};
 use std::{ops::Range, sync::Arc};
 
@@ -95,6 +95,61 @@ async fn a_short_backup_gives_back_what_it_has_though_all_hashes_are_lost_too() 
         for node in 0..4 {
             assert_eq!(cluster.node(node).archive().len(), newer.end + 24);
             assert_eq!(unproved(&cluster, node), Vec::from_iter(newer.clone()), "node {node}");
+        }
+    }
+}
+
+/// All four have a short backup's verdicts, some on its certificate alone, and later ones. Returns those
+/// between too, which are lost everywhere.
+async fn around_a_loss(rounds: u32) -> (Cluster, Vec<u64>) {
+    let (mut cluster, newer) = restored_from_a_backup(BOTH, 10_000, rounds).await;
+    cluster.kill(0);
+    cluster.machines[0].disk = <_>::default();
+    cluster.start(0, None);
+    pass(20).await;
+    cluster.produce(6).await;
+    pass(50).await;
+    assert!(!cluster.node(1).archive().vouchers().is_empty());
+    (cluster, newer.collect())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_rebuilds_its_index_serves_all_but_what_is_lost_everywhere() {
+    for rounds in [7, 9, 10] {
+        let (mut cluster, lost) = around_a_loss(rounds).await;
+        // To the first the loss is a hole, and to the second damage.
+        for node in [0, 1] {
+            cluster.kill(node);
+            cluster.machines[node].disk.set_len(DataFile::Index, 0).unwrap();
+            cluster.start(node, None);
+            pass(60).await;
+            assert_eq!(unproved(&cluster, node), lost, "node {node}, after {rounds} rounds");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_backups_verdicts_keep_their_proofs_when_the_network_goes_on_from_a_fork() {
+    for rounds in [7, 10] {
+        let (mut cluster, lost) = around_a_loss(rounds).await;
+        (0..4).for_each(|node| cluster.kill(node));
+        let folder = cluster.machines[1].disk.clone();
+        let anchor = anchor_in(&cluster.committee, folder.clone(), [0; 32]).unwrap().unwrap();
+        let anchors = vec![Node::anchor_after_fork(folder, anchor)];
+        let genesis = Genesis { anchors, ..cluster.committee.genesis().clone() };
+        cluster.committee = Committee::new(genesis).unwrap().into();
+        for node in 0..4 {
+            let (machine, history) = (&mut cluster.machines[node], cluster.committee.history());
+            machine.signing = <_>::default();
+            lattice_node::begin_log(machine.signing.clone(), history, node as ValidatorId).unwrap();
+            if node != 1 {
+                machine.disk = <_>::default();
+            }
+            cluster.start(node, None);
+        }
+        pass(120).await;
+        for node in 0..4 {
+            assert_eq!(unproved(&cluster, node), lost, "node {node}, after {rounds} rounds");
         }
     }
 }

@@ -163,8 +163,10 @@ impl Flushed {
     }
 
     pub(super) fn replace_index(&self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        let (mut index, checkpoint) =
-            (self.index.write(), Checkpoint { indexed: 0, sharded: 0, ..checkpoint });
+        let (mut index, checkpoint) = (
+            self.index.write(),
+            Checkpoint { indexed: 0, sharded: 0, unlisted: Vec::new(), ..checkpoint },
+        );
         index.condemn();
         *index = Index::create(self.tree.0.clone(), &checkpoint)?;
         *self.checkpoint.lock() = checkpoint;
@@ -198,8 +200,10 @@ impl Flushed {
     pub fn find(&self, key: ShardSlot) -> Result<Option<Verdict>, StoreError> {
         let index = self.index.read();
         let is_whole = self.is_indexed();
+        let has_gaps = !self.checkpoint.lock().unlisted.is_empty();
         let wrong = || self.condemn(&index);
         match index.sequence_of(key) {
+            Ok(None) if is_whole && has_gaps => Err(StoreError::Missing),
             Ok(None) if is_whole => Ok(None),
             Ok(None) => Err(self.damage.note(Part::Index)),
             Ok(Some(sequence)) => match self.read(sequence)? {
@@ -222,7 +226,7 @@ impl Flushed {
         }
         let index = self.index.read();
         let held = self.held_from(start);
-        let covered = end.min(held.end).min(self.checkpoint.lock().sharded);
+        let covered = end.min(held.end).min(self.checkpoint.lock().sharded_until(start));
         if held.start > start || covered <= start {
             return Err(StoreError::Missing);
         }

@@ -25,7 +25,7 @@ pub struct Checkpoint {
     pub frontier: Frontier,
     /// Nothing that is needed lies past this in [`DataFile::Verdicts`].
     pub end: u64,
-    /// The slots of all held verdicts before this one are in the index.
+    /// The slots of all held verdicts before this one are in the index, but for `unlisted`.
     pub indexed: u64,
     /// Oldest first.
     pub holes: Vec<Hole>,
@@ -37,12 +37,14 @@ pub struct Checkpoint {
     pub spare: BTreeMap<Subtree, Digest>,
     /// See [`super::Archive::vouchers`]. By their counts of verdicts.
     pub vouchers: BTreeMap<u64, Finality>,
+    /// Runs that indexing has passed over, since their listings were lost. Oldest first.
+    pub unlisted: Vec<Range<u64>>,
 }
 
 impl Checkpoint {
     /// Zeros stand in for the fields that earlier releases did not write.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0; 6]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 7]].concat()).ok()
     }
 
     /// Notes that the held verdicts of `run` go into the index with this checkpoint.
@@ -58,7 +60,10 @@ impl Checkpoint {
     pub fn sharded_from(&self) -> u64 {
         match self.sharded < self.frontier.size() {
             true => self.frontier.size(),
-            false => self.holes.last().map_or(0, |hole| hole.sequences().end),
+            false => {
+                let last = [self.holes.last().map(Hole::sequences), self.unlisted.last().cloned()];
+                last.into_iter().flatten().map(|gap| gap.end).max().unwrap_or(0)
+            }
         }
     }
 

@@ -44,6 +44,19 @@ impl Archive {
         ProvedPage::of(from..end, size, most_bytes, |at| Ok(self.read(at)?.0), |at| self.hash(at))
     }
 
+    /// The same for the first run of `sequences` that it has and can prove.
+    pub fn first_proved_page(
+        &self,
+        sequences: Range<u64>,
+        size: u64,
+        most_bytes: usize,
+    ) -> Option<ProvedPage> {
+        let read = |at| self.read(at).and_then(|(it, _)| self.path(at, size).map(|_| it));
+        let end = sequences.end.min(size);
+        let start = (sequences.start..end).find(|&at| read(at).is_ok())?;
+        ProvedPage::of(start..end, size, most_bytes, read, |at| self.hash(at)).ok()
+    }
+
     pub fn proved_leaf(&self, sequence: u64, size: u64) -> Result<ProvedLeaf, StoreError> {
         Ok(ProvedLeaf {
             path: self.path(sequence, size)?,

@@ -58,11 +58,6 @@ impl Archive {
             Remnant::of(start..sequences.end, (size, None), most_bytes, read, hash)
         })
     }
-
-    /// Old certificates that prove verdicts whose way to any later root is lost.
-    pub fn vouchers(&self) -> Vec<Finality> {
-        self.0.flushed.checkpoint.lock().vouchers.values().cloned().collect()
-    }
 }
 
 impl Remnant {

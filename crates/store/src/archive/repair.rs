@@ -7,14 +7,13 @@ use super::{
     index::Checkpoint,
     packing::plain,
     tree::{Listing, root_mark},
+    unlisted::LISTINGS_A_STEP,
     verdicts::next_page,
 };
 use crate::StoreError;
 use lattice_protocol::{Digest, Verdict, merkle::Frontier};
 use std::ops::Range;
 
-/// Keeps one step of indexing to tens of milliseconds.
-const LISTINGS_A_STEP: u64 = 8192;
 /// Damage to a verdict seldom ends with it, and each fetch costs syncs, so it takes a whole page.
 const NEIGHBOURS: u64 = 2000;
 
@@ -45,6 +44,8 @@ impl Flushed {
         if matches!(last, Some(Err(StoreError::Corrupt { .. }))) || self.verdicts.len()? < end {
             self.suspect(0..self.len())?;
         }
+        // A crash may have come between a repair and its indexing.
+        self.index_relisted(0..self.len())?;
         let state = || (self.checkpoint.lock().indexed, self.damage.parts());
         let mut before = None;
         while before.replace(state()) != before {
@@ -82,17 +83,8 @@ impl Flushed {
             let checkpoint = self.checkpoint.lock().clone();
             self.replace_index(checkpoint)?;
         }
-        let mut checkpoint = self.checkpoint.lock().clone();
-        if let Some(first) = checkpoint.first_unindexed() {
-            let held = self.held_from(first);
-            let sequences = held.clone().take(LISTINGS_A_STEP as usize);
-            let listings: Vec<_> = sequences.map_while(|at| self.listing(at).ok()).collect();
-            let run = first..held.start + listings.len() as u64;
-            if !run.is_empty() {
-                checkpoint.note_indexed(run);
-                self.commit(&listings, checkpoint)?;
-            }
-        }
+        let first = self.checkpoint.lock().first_unindexed();
+        first.map_or(Ok(()), |first| self.index_from(first))?;
         if self.is_indexed() {
             self.damage.clear(|part| part == Part::Index);
         }
@@ -108,7 +100,7 @@ impl Flushed {
         let is_sound = |at: &u64| self.tree.listing(*at).is_some();
         if is_sound(&sequence) || sequence >= self.len() {
             self.damage.clear(|part| part == Part::Listing(sequence));
-            return Ok(None);
+            return self.index_relisted(sequence..sequence + LISTINGS_A_STEP).map(|()| None);
         }
         let held = self.held_around(sequence);
         let start = (held.start..sequence).rfind(is_sound).map_or(held.start, |sound| sound + 1);
@@ -145,7 +137,7 @@ impl Flushed {
         }
         self.tree.sync()?;
         self.damage.clear(|part| matches!(part, Part::Listing(at) if run.contains(&at)));
-        Ok(())
+        self.index_relisted(run)
     }
 
     /// Whatever lies further in the file is a torn write, which the next one overwrites.
@@ -205,11 +197,7 @@ impl Flushed {
         self.mended.lock().iter().any(|run| run.contains(&sequence))
     }
 
-    pub fn restore(
-        &self,
-        mut tree: Frontier,
-        verdicts: &[Verdict],
-    ) -> Result<Vec<Listing>, StoreError> {
+    pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
         let (start, checkpoint) = (tree.size(), self.checkpoint.lock().clone());
         let (len, mut end) = (self.searchable()?, checkpoint.end);
         let (mut after, mut rows, mut has_mended) = (self.end_before(start), Vec::new(), false);
@@ -259,7 +247,7 @@ impl Flushed {
         self.damage.clear(
             |part| matches!(part, Part::Listing(at) | Part::Verdict(at) if restored.contains(&at)),
         );
-        Ok(listings)
+        self.index_relisted(restored)
     }
 
     fn note_mended(&self, sequence: u64) {

@@ -28,18 +28,27 @@ impl Archive {
     pub fn lacking_from(&self, from: u64) -> Option<Lack> {
         let flushed = &self.0.flushed;
         let checkpoint = flushed.checkpoint.lock().clone();
-        let doubtful =
-            checkpoint.holes.iter().map(|it| it.sequences()).chain([checkpoint.unchecked]);
-        let from = doubtful.filter(|it| it.end > from).map(|it| it.start.max(from)).min()?;
+        let unlisted = checkpoint.unlisted.iter();
+        let bordered = unlisted.clone().map(|gap| gap.start.saturating_sub(1)..gap.end + 1);
+        let holes = checkpoint.holes.iter().map(|it| it.sequences());
+        let doubtful = holes.chain([checkpoint.unchecked]).chain(bordered);
+        let from = doubtful.filter(|it| it.end > from).map(|it| it.start.max(from)).min();
         let (tree_size, root) = (checkpoint.frontier.size(), checkpoint.frontier.root());
+        let from = from.filter(|&it| it < tree_size)?;
         let first = |from: u64, is_it: &dyn Fn(u64) -> bool| {
             let end = tree_size.min(from + SEARCHED_VERDICTS);
             (from..end).find(|&at| is_it(at)).unwrap_or(end)
         };
-        let start = first(from, &|at| flushed.read(at).is_err());
+        // Spare hashes go with a lost index. The proofs on either side of a gap have them all.
+        let is_unproved = |at| {
+            let mut sizes = [tree_size].into_iter().chain(checkpoint.vouchers.keys().copied());
+            unlisted.clone().any(|gap| gap.start == at + 1 || gap.end == at)
+                && sizes.all(|size| self.path(at, size).is_err())
+        };
+        let is_lacked = |at| flushed.read(at).is_err() || is_unproved(at);
+        let start = first(from, &is_lacked);
         let is_skipped = flushed.is_missing(start);
-        let end =
-            first(start, &|at| flushed.is_missing(at) != is_skipped || flushed.read(at).is_ok());
+        let end = first(start, &|at| flushed.is_missing(at) != is_skipped || !is_lacked(at));
         Some(Lack { sequences: start..end, tree_size, root })
     }
 
@@ -67,12 +76,7 @@ impl Archive {
         flushed.commit(&[], checkpoint)?;
         match is_skipped {
             true => flushed.fill_within(before, &verdicts)?,
-            false => {
-                // A new index is built only as far as the first listing that is lost.
-                let listings = flushed.restore(before, &verdicts)?;
-                let checkpoint = flushed.checkpoint.lock().clone();
-                flushed.commit(&listings, checkpoint)?;
-            }
+            false => flushed.restore(before, &verdicts)?,
         }
         Ok(true)
     }

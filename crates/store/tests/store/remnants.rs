@@ -174,3 +174,19 @@ fn a_hole_is_filled_around_verdicts_that_no_one_has() {
         assert_eq!(proved(&restarted, &frontier(HELD)).len() as u64, HELD);
     }
 }
+
+/// The archive is the same whether the backup is its own or a rival's, and a quorum has signed either.
+#[test]
+#[should_panic(expected = "it serves the other side's")]
+fn known_issue_a_rivals_short_backup_gives_no_verdict_though_no_fork_is_known() {
+    let mut others = verdicts(0..40);
+    others[37].closed_us = 999;
+    let (rival, (_, archive)) = (archive_of(&others), without_verdicts_or_tree());
+    let finality = finality_of(&rival.frontier());
+    salvage(&archive, |asked, size| rival.remnant(asked, size, Some(finality.clone()), 2000), true);
+    assert_ne!(
+        archive.get(37).ok().flatten().as_ref(),
+        Some(&others[37]),
+        "it serves the other side's"
+    );
+}
