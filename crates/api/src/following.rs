@@ -24,6 +24,12 @@ pub struct StretchQuery {
     pub after_view: Option<u64>,
     /// Prove the verdicts in the tree of this many, in place of the newest.
     pub size: Option<u64>,
+    /// Give the first run of verdicts before this one that the node can prove. It looks at 2,000 at most.
+    pub until: Option<u64>,
+}
+
+impl StretchQuery {
+    pub const SEARCHED_VERDICTS: u64 = 2000;
 }
 
 /// The next part of the history, under one certificate. It travels in postcard.

@@ -199,6 +199,11 @@ impl Proved {
         Ok(self.archive.proved_page(from..size, size, PAGE_BYTES)?)
     }
 
+    /// The same for the first run `among` these that it can prove.
+    pub(crate) fn first_page(&self, among: Range<u64>, size: u64) -> Option<ProvedPage> {
+        self.archive.first_proved_page(among, size, PAGE_BYTES)
+    }
+
     /// The handovers after the first `known`, and the certificate too if they all fit `most_bytes`.
     pub fn testimony(&self, known: u64, most_bytes: usize) -> Result<Testimony, ErrorBody> {
         let era = era_of(self.header().view);

@@ -96,8 +96,8 @@ impl Follower {
     pub async fn run(self: Arc<Self>) -> StoreError {
         self.space.start(self.archive.clone());
         let polls = self.upstreams.iter().map(|upstream| polling::poll(&self, upstream).boxed());
-        let tasks =
-            polls.chain([upkeep::keep_up(&self).boxed(), horizon::watch(&self).map(Ok).boxed()]);
+        let upkeep = [upkeep::keep_up(&self).boxed(), upkeep::fill_gaps(&self).boxed()];
+        let tasks = polls.chain(upkeep).chain([horizon::watch(&self).map(Ok).boxed()]);
         let witnesses = self.upstreams.iter().map(|it| witness::testify(&self, it).map(Ok).boxed());
         let mut tasks = FuturesUnordered::from_iter(tasks.chain(witnesses));
         loop {

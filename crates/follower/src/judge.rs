@@ -2,15 +2,34 @@
 
 use crate::{certified::Certified, vault::Held};
 use lattice_api::following::Stretch;
-use lattice_protocol::{Committee, Handover, Header, ProofError, Verdict, merkle::Frontier};
+use lattice_protocol::{
+    Committee, Digest, Handover, Header, ProofError, Verdict,
+    merkle::{Frontier, Subtree},
+};
 use lattice_store::{Archive, ProvedPage, StoreError};
 
 /// What follows the history that is held, all of it checked.
 pub struct Addition {
     pub handovers: Vec<Handover>,
+    /// It comes before the verdicts.
+    pub gap: Option<Gap>,
     pub verdicts: Vec<Verdict>,
     /// Its tree begins with the archive's verdicts and these, or is a start of the archive's.
     pub tip: Certified,
+}
+
+/// Verdicts that are passed over.
+pub struct Gap {
+    /// Those that lead from the archive's verdicts to later roots.
+    pub hashes: Vec<(Subtree, Digest)>,
+    pub end: Frontier,
+}
+
+/// The first verdict that was asked for. Other upstreams may have supplied more since.
+pub enum Start {
+    At(u64),
+    /// The upstream lacks that one. With it comes its proof of the one before.
+    Past(u64, Option<ProvedPage>),
 }
 
 pub enum Objection {
@@ -36,11 +55,10 @@ impl From<StoreError> for Objection {
     }
 }
 
-/// `from` is the first verdict that was asked for. Other upstreams may have supplied more since.
 pub fn judge(
     held: &Held,
     archive: &Archive,
-    from: u64,
+    start: Start,
     stretch: Stretch,
 ) -> Result<Addition, Objection> {
     let Stretch { mut handovers, finality, page, .. } = stretch;
@@ -74,12 +92,17 @@ pub fn judge(
             return conflict(&each);
         }
     }
-    let verdicts = match tip.header().verdict_count > archive.len() {
-        true => new_verdicts(archive.frontier(), tip.header(), from, page)?,
-        false => fits_archive(archive, tip.header())?.then(Vec::new),
+    let (ours, header) = (archive.frontier(), tip.header());
+    let news = match start {
+        _ if header.verdict_count <= ours.size() => {
+            fits_archive(archive, header)?.then(<_>::default)
+        }
+        Start::At(from) => new_verdicts(ours, header, from, page)?.map(|it| (None, it)),
+        Start::Past(from, _) if from < ours.size() => return Err(Objection::Overtaken),
+        Start::Past(_, tie) => past_a_gap(ours, header, tie, page)?,
     };
-    match verdicts {
-        Some(verdicts) => Ok(Addition { handovers, verdicts, tip }),
+    match news {
+        Some((gap, verdicts)) => Ok(Addition { handovers, gap, verdicts, tip }),
         None => conflict(&tip),
     }
 }
@@ -112,4 +135,32 @@ fn new_verdicts(
         return Err(Objection::False("its certificate covers verdicts that are misnumbered"));
     }
     Ok((page.before == ours).then_some(page.verdicts))
+}
+
+type News = (Option<Gap>, Vec<Verdict>);
+
+/// `None` if the header's tree begins with other verdicts than `ours`.
+fn past_a_gap(
+    ours: Frontier,
+    header: &Header,
+    tie: Option<ProvedPage>,
+    page: Option<ProvedPage>,
+) -> Result<Option<News>, Objection> {
+    let Header { verdict_count: size, verdict_root: root, .. } = *header;
+    let unproved = || Objection::False("its verdicts are not under its certificate");
+    let mut hashes = Vec::new();
+    if let Some(last) = ours.size().checked_sub(1) {
+        let tie = tie.and_then(|it| it.check(last..ours.size(), size, root));
+        let mut tie = tie.ok_or_else(unproved)?;
+        hashes = tie.hashes_onward(size);
+        tie.before.push(tie.verdicts[0].leaf(), |_, _| {});
+        if tie.before != ours {
+            return Ok(None);
+        }
+    }
+    let Some(page) = page else { return Ok(Some(News::default())) };
+    let start = page.verdicts.first().map_or(0, |it| it.sequence).clamp(ours.size(), size);
+    let end = page.clone().check(start..size, size, root).ok_or_else(unproved)?.before;
+    let verdicts = new_verdicts(end.clone(), header, start, Some(page))?;
+    Ok(verdicts.map(|verdicts| ((start > ours.size()).then_some(Gap { hashes, end }), verdicts)))
 }

@@ -8,6 +8,7 @@ mod agreement;
 mod certified;
 mod follower;
 mod forwarding;
+mod gaps;
 mod horizon;
 mod judge;
 mod metrics;

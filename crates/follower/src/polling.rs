@@ -6,8 +6,11 @@
 use crate::{
     certified::Certified,
     follower::{Follower, blocking},
-    judge::{Objection, judge},
-    timers::{POLLS_APART, REST_AFTER_FAILURE, REST_AFTER_LIE, REST_AFTER_LOSING},
+    gaps::{Leap, leap},
+    judge::{Objection, Start, judge},
+    timers::{
+        PASSED_OVER_AFTER, POLLS_APART, REST_AFTER_FAILURE, REST_AFTER_LIE, REST_AFTER_LOSING,
+    },
     upstream::{Failure, Upstream},
 };
 use futures::future::select_ok;
@@ -21,7 +24,7 @@ use std::{convert::Infallible, fmt::Display, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 pub async fn poll(follower: &Arc<Follower>, upstream: &Upstream) -> Result<Infallible, StoreError> {
-    let polling = Polling { follower, upstream };
+    let mut polling = Polling { follower, upstream, lacks: None };
     loop {
         sleep(polling.ask().await?).await;
     }
@@ -30,31 +33,37 @@ pub async fn poll(follower: &Arc<Follower>, upstream: &Upstream) -> Result<Infal
 struct Polling<'a> {
     follower: &'a Arc<Follower>,
     upstream: &'a Upstream,
+    /// The last verdict that it could not give, and since when.
+    lacks: Option<(u64, Instant)>,
 }
 
 impl Polling<'_> {
     /// Returns how long to leave the upstream alone.
-    async fn ask(&self) -> Result<Duration, StoreError> {
+    async fn ask(&mut self) -> Result<Duration, StoreError> {
         let (asked_at, held, from) =
             (Instant::now(), self.follower.held(), self.follower.archive.len());
         let (known_handovers, after_view) =
             (held.succession.current().era(), Some(held.header().view));
         let heard_of = self.follower.hearsay.height();
-        let query = StretchQuery { from, known_handovers, after_view, size: None };
+        let query = StretchQuery { from, known_handovers, after_view, ..<_>::default() };
         // A proxy that takes its nodes in turn could give every single poll to the same bad one.
         let has_failed = self.upstream.has_been_tried()
             && matches!(self.upstream.status().state, UpstreamState::Lagging | UpstreamState::Down);
         let copies = (0..=u8::from(has_failed)).map(|_| Box::pin(self.upstream.stretch(query)));
-        let stretch = match select_ok(copies).await {
-            Ok((stretch, _)) => stretch,
-            Err(failure) => return Ok(self.note_failure(failure)),
+        let answer = select_ok(copies).await.map(|(stretch, _)| stretch);
+        let (stretch, start) = match answer {
+            Ok(stretch) => (stretch, Start::At(from)),
+            Err(failure) => match self.leap_if_due(&failure, query).await {
+                Some(Leap { stretch, tie }) => (stretch, Start::Past(from, tie)),
+                None => return Ok(self.note_failure(failure)),
+            },
         };
         if let Some(difference) = self.difference(stretch.history) {
             return Ok(self.note(UpstreamState::Foreign, difference));
         }
         let (tip, hops) = (stretch.tip().copied().unwrap_or_default(), stretch.hops);
         let taken = self.follower.write(move |vault| {
-            match judge(&vault.held, &vault.archive, from, stretch) {
+            match judge(&vault.held, &vault.archive, start, stretch) {
                 Ok(addition) => vault.add(addition).map(Ok),
                 Err(objection) => Ok(Err(objection)),
             }
@@ -93,6 +102,20 @@ impl Polling<'_> {
             false if tip.verdict_count > self.follower.archive.len() => REST_AFTER_LOSING,
             false => POLLS_APART.saturating_sub(asked_at.elapsed()),
         })
+    }
+
+    async fn leap_if_due(&mut self, failure: &Failure, query: StretchQuery) -> Option<Leap> {
+        let Failure::Refused(refusal) = failure else { return None };
+        self.lacks.take_if(|(verdict, _)| *verdict != query.from);
+        let (_, since) = self.lacks.get_or_insert((query.from, Instant::now()));
+        let is_a_lack = matches!(refusal.code, ErrorCode::Damaged | ErrorCode::CatchingUp);
+        // Scattered losses must not each cost that wait.
+        let is_due = since.elapsed() >= PASSED_OVER_AFTER || self.follower.archive.missing() > 0;
+        if !(is_a_lack && is_due && self.follower.is_stalled()) {
+            return None;
+        }
+        let has_news = |it: &Leap| it.stretch.page.is_some() || !it.stretch.handovers.is_empty();
+        leap(self.upstream, query).await.filter(has_news)
     }
 
     fn note(&self, state: UpstreamState, cause: impl Display) -> Duration {

@@ -120,7 +120,8 @@ where
                     Submission(signed): Submission<Signed<T>>| {
             let proved = follower.latest();
             if proved.ensure_growing().is_ok()
-                && let Some(receipt) = closed_receipt(&proved, &wrap(signed))?
+                && let Some(receipt) =
+                    closed_receipt(&proved, &wrap(signed)).or_else(pass_on_a_gap)?
             {
                 return Ok(receipt);
             }
@@ -209,4 +210,9 @@ async fn get_metrics(
 ) -> Scrape {
     let shards = desk.measure_shards().await;
     metrics::of_follower(&follower.status()).with_shards(&shards)
+}
+
+/// A validator's ledger can tell that a slot is not among the verdicts that are lacking.
+fn pass_on_a_gap(error: ErrorBody) -> Result<Option<Receipt>, ErrorBody> {
+    if error.code == ErrorCode::CatchingUp { Ok(None) } else { Err(error) }
 }

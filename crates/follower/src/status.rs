@@ -23,7 +23,8 @@ impl Follower {
             time_us: header.time_us,
             final_age_ms: self.shown_at().map(|at| at.elapsed().as_millis() as u64),
             verdict_count: header.verdict_count,
-            missing_verdicts: held.newest_header().verdict_count.saturating_sub(self.archive.len()),
+            missing_verdicts: held.newest_header().verdict_count.saturating_sub(self.archive.len())
+                + self.archive.missing(),
             node: Stats {
                 height: header.height,
                 view: header.view,
@@ -40,7 +41,10 @@ impl Follower {
             ..Status::bare(NO_SEAT, genesis, committee)
         };
         let lag = doubt.filter(|doubt| doubt.code == ErrorCode::CatchingUp);
-        status.warnings = warnings(&status, lag.map(|lag| lag.error));
+        let gap = Some(self.archive.missing()).filter(|&it| it > 0).map(|missing| {
+            format!("no upstream has supplied {missing} old verdicts; the follower keeps asking")
+        });
+        status.warnings = warnings(&status, lag.map(|lag| lag.error).or(gap));
         status
     }
 }

@@ -32,3 +32,7 @@ pub const ROUNDS_APART: Duration = Duration::from_millis(250);
 pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);
 pub const SCRUBS_APART: Duration = Duration::from_secs(1);
 pub const FLUSHES_APART: Duration = Duration::from_secs(30);
+/// Between two searches for verdicts that no upstream had.
+pub const SEARCHES_APART: Duration = Duration::from_secs(5);
+/// A verdict is passed over once an upstream has lacked it for this long, and no other has supplied it.
+pub const PASSED_OVER_AFTER: Duration = Duration::from_secs(10);

@@ -2,7 +2,8 @@
 
 use crate::{
     follower::{Follower, blocking},
-    timers::{FLUSHES_APART, SCRUBS_APART},
+    gaps,
+    timers::{FLUSHES_APART, REST_AFTER_FAILURE, SCRUBS_APART, SEARCHES_APART},
 };
 use futures::{FutureExt, future::select_ok};
 use lattice_api::following::StretchQuery;
@@ -45,12 +46,30 @@ async fn repair(follower: &Follower) -> Result<bool, StoreError> {
 
 async fn fetch(follower: &Follower, lack: &Lack) -> Option<Page> {
     let (from, size, root) = (lack.sequences.start, lack.tree_size, lack.root);
-    let query =
-        StretchQuery { from, known_handovers: u64::MAX, after_view: None, size: Some(size) };
+    let query = StretchQuery {
+        from,
+        known_handovers: u64::MAX,
+        after_view: None,
+        size: Some(size),
+        until: None,
+    };
     let pages = follower.upstreams.iter().map(|upstream| {
         let page =
             async move { upstream.stretch(query).await.ok()?.page?.check(from..size, size, root) };
         page.map(|page| page.ok_or(())).boxed()
     });
     select_ok(pages).await.ok().map(|(page, _)| page)
+}
+
+/// Goes through all that the archive lacks, over and over.
+pub async fn fill_gaps(follower: &Follower) -> Result<Infallible, StoreError> {
+    loop {
+        sleep(SEARCHES_APART).await;
+        let mut from = 0;
+        while let Some(next) = gaps::fill(follower, from).await? {
+            if std::mem::replace(&mut from, next) < next {
+                sleep(REST_AFTER_FAILURE).await;
+            }
+        }
+    }
 }

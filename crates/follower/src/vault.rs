@@ -4,7 +4,7 @@
 
 use crate::{
     certified::Certified,
-    judge::{Addition, fits_archive},
+    judge::{Addition, Gap, fits_archive},
 };
 use lattice_node::Fork;
 use lattice_protocol::{
@@ -187,8 +187,14 @@ impl Vault {
     /// Returns whether it brought verdicts or handovers.
     pub fn add(
         &mut self,
-        Addition { handovers, verdicts, tip }: Addition,
+        Addition { handovers, gap, verdicts, tip }: Addition,
     ) -> Result<bool, StoreError> {
+        if let Some(Gap { hashes, end }) = gap {
+            self.archive.keep_hashes(&hashes);
+            self.archive.skip_to(&end)?;
+            // Its records could not be replayed across the gap, were the index lost.
+            self.restart_journal(end.size())?;
+        }
         let (header, count) = (*tip.header(), self.archive.len() + verdicts.len() as u64);
         let has_more = !handovers.is_empty() || !verdicts.is_empty();
         let mut has_changed = has_more;
@@ -247,6 +253,10 @@ impl Vault {
         if self.journal.synced_bytes() < JOURNAL_BYTES || !would_shrink {
             return Ok(());
         }
+        self.restart_journal(flushed)
+    }
+
+    fn restart_journal(&mut self, flushed: u64) -> Result<(), StoreError> {
         let tree = Record::Flushed(self.archive.frontier_at(flushed)?);
         let later = Record::Verdicts(self.archive.page(flushed, usize::MAX, usize::MAX)?.into());
         self.flushed = flushed;

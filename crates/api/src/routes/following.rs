@@ -49,7 +49,11 @@ fn stretch(proved: &Proved, query: StretchQuery, hops: u8) -> Result<Stretch, Er
     let mut stretch = Stretch { history, hops, handovers, finality, page: None };
     let size = query.size.unwrap_or(stretch.tip().map_or(0, |tip| tip.verdict_count));
     if query.from < size && size <= proved.verdict_count() {
-        stretch.page = Some(proved.page(query.from, size)?);
+        let furthest = query.from + StretchQuery::SEARCHED_VERDICTS;
+        stretch.page = match query.until {
+            Some(until) => proved.first_page(query.from..until.min(furthest), size),
+            None => Some(proved.page(query.from, size)?),
+        };
     }
     Ok(stretch)
 }

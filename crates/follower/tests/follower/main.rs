@@ -2,6 +2,7 @@
 
 mod disks;
 mod forwarding;
+mod gaps;
 mod mock;
 mod positions;
 mod rig;

@@ -1,0 +1,88 @@
+//! Verdicts that no upstream has.
+
+use crate::{
+    mock::{Mock, SEED},
+    rig::{Running, Validator, genesis, verdict, verdicts},
+};
+use futures::future::join_all;
+use lattice_api::{Source, following::UpstreamState, wire::Outcome};
+use lattice_protocol::{Block, Secret, Verdict};
+use lattice_store::{DataFile, Disk, MemoryDisk};
+use std::{ops::Range, sync::Arc};
+
+/// It has lost those of `all`. With it comes what gives them back.
+async fn lacking(all: &[Verdict], lost: Range<u64>) -> (Validator, impl FnOnce() + use<>) {
+    let disk = Arc::new(MemoryDisk::new());
+    let mock = Mock::new(&genesis(), disk.clone());
+    let [start, end, _] = [lost.start as usize, lost.end as usize, all.len()].map(|count| {
+        mock.grow(&all[..count]);
+        mock.archive.flush().unwrap();
+        mock.rotate(count as u16);
+        disk.len(DataFile::Verdicts).unwrap()
+    });
+    let mut bytes = vec![0; (end - start) as usize];
+    disk.read_at(DataFile::Verdicts, start, &mut bytes).unwrap();
+    disk.write_at(DataFile::Verdicts, start, &vec![0; bytes.len()]).unwrap();
+    (Validator::of(&mock).await, move || disk.write_at(DataFile::Verdicts, start, &bytes).unwrap())
+}
+
+/// Those that it cannot find by their slots, or not prove. Only a few proofs are checked.
+fn unserved(follower: &Running, count: u64) -> Vec<u64> {
+    let ours = follower.latest();
+    let handovers = ours.carried(&ours.header(), None).unwrap();
+    let serve = |sequence| {
+        let expected = verdict(sequence);
+        assert_eq!(ours.find(expected.shard, expected.slot).ok()?, Some(expected.clone()));
+        let proof = ours.proof(&expected, handovers.clone()).ok()?;
+        if sequence == 0 || sequence == count - 1 {
+            proof.verify(&genesis(), &expected).unwrap();
+        }
+        Some(())
+    };
+    (0..count).filter(|&sequence| serve(sequence).is_none()).collect()
+}
+
+async fn follow_past(lost: Range<u64>) {
+    let (count, disk) = (lost.end + 9, Arc::new(MemoryDisk::new()));
+    let (validator, give_back) = lacking(&verdicts(0..count - 2), lost.clone()).await;
+    let follower = Running::on(&genesis(), &disk, &[&validator.url]).await;
+    validator.run_until(|| follower.is_ready_with(count - 2)).await;
+    validator.grow(&verdicts(count - 2..count));
+    validator.run_until(|| follower.is_ready_with(count)).await;
+    assert_eq!(unserved(&follower, count), Vec::from_iter(lost.clone()));
+    assert_eq!(follower.status().missing_verdicts, lost.end - lost.start);
+    let (salt, result) = <_>::default();
+    let block = Block { shard: 0, slot: 9999, units: 1, salt, result };
+    let block = Secret::test_producer(SEED, 0).sign(genesis().id(), block);
+    let (receipt, ()) = tokio::join!(follower.client.submit_block(&block), async {
+        validator.run_until(|| !validator.conduct.lock().blocks.is_empty()).await
+    });
+    assert_eq!(receipt.unwrap().status, Outcome::Counted);
+
+    follower.task.abort();
+    let restarted = Running::on(&genesis(), &disk.crash(count).into(), &[&validator.url]).await;
+    validator.run_until(|| restarted.is_ready_with(count)).await;
+    assert_eq!(unserved(&restarted, count), Vec::from_iter(lost));
+    give_back();
+    validator.run_until(|| restarted.status().missing_verdicts == 0).await;
+    assert_eq!(unserved(&restarted, count), [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_follower_serves_all_but_what_is_lost_everywhere_and_that_once_it_is_back() {
+    join_all([0..1, 0..8, 5..6, 7..16, 16..17, 11..4100].map(follow_past)).await;
+}
+
+#[tokio::test]
+async fn a_gap_hides_no_rival() {
+    let (ours, disk) = (Validator::with(&genesis(), &verdicts(0..5)).await, <_>::default());
+    let follower = Running::on(&genesis(), &disk, &[&ours.url]).await;
+    crate::rig::until(|| follower.status().verdict_count == 5).await;
+    follower.task.abort();
+    let mut others = verdicts(0..12);
+    others[1].closed_us += 1;
+    let (rival, _) = lacking(&others, 5..8).await;
+    let follower = Running::on(&genesis(), &disk.copy().into(), &[&rival.url]).await;
+    rival.run_until(|| follower.state(0) == UpstreamState::Rival).await;
+    assert_eq!((follower.status().verdict_count, follower.status().missing_verdicts), (5, 0));
+}
