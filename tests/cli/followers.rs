@@ -232,6 +232,25 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     assert_that_all_stop(&homes).await;
 }
 
+#[tokio::test]
+async fn a_follower_stops_validators_that_are_all_back_before_a_continuation() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("for n in 0 1 2 3; do mv $n old$n; cp -a old$n $n; done");
+    (0..4).for_each(|node| homes.trust(node));
+    homes.decide(2).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("mv genesis.json first.json");
+    homes.folder.run("genesis --continue first.json --data 0/data --accept-loss", 0);
+    let _follower = Follower::start(&homes, NEAR, &[0]);
+    homes.until(NEAR, async |api| Some(api.status().await.is_ok())).await;
+    homes.shell("mv first.json genesis.json; for n in 0 1 2 3; do rm -r $n; mv old$n $n; done");
+
+    (0..4).for_each(|node| homes.start(node));
+    assert_that_all_stop(&homes).await;
+}
+
 /// Their files are then as in images from just after the first `init`.
 #[tokio::test]
 async fn a_follower_stops_validators_that_are_all_back_before_their_first_votes() {

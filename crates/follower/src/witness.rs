@@ -11,11 +11,14 @@ use crate::{
     vault::Held,
 };
 use lattice_api::{
-    following::{Testimony, TestimonyReceipt, UpstreamState},
+    following::{
+        Testimony, TestimonyReceipt,
+        UpstreamState::{Down, Foreign, Lagging},
+    },
     limits::TESTIMONY_BYTES,
     wire::{ErrorBody, Status},
 };
-use lattice_protocol::{Committee, Header};
+use lattice_protocol::{Anchor, Committee, Finality, Header};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::time::sleep;
@@ -79,7 +82,7 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
     let mut has_failed = false;
     loop {
         // One that gives no history may be damaged or crowded, and take a proof all the same.
-        if matches!(upstream.status().state, UpstreamState::Lagging | UpstreamState::Down)
+        if matches!(upstream.status().state, Lagging | Down | Foreign)
             && let Ok(status) = json::<Status>(upstream.get("/v1/status")).await
         {
             let failure = show(follower, upstream, &status).await.err();
@@ -95,14 +98,22 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
 
 async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Result<(), Failure> {
     let (held, heard) = (follower.held(), follower.hearsay.heard());
-    let is_ours = status.history.unwrap_or(status.network) == *held.succession.first().history();
-    if !is_ours || status.height >= held.header().height.max(heard.header().height) {
+    let (genesis, theirs) = (held.succession.first(), status.history.unwrap_or(status.network));
+    let Some(nth) = genesis.histories().iter().position(|it| *it == theirs) else { return Ok(()) };
+    // A snapshot may bring back an earlier genesis file.
+    let anchor = genesis.genesis().anchors.get(nth);
+    let reached = held.header().height.max(heard.header().height);
+    if status.height >= anchor.map_or(reached, |it| it.header.height) {
         return Ok(());
     }
     let mut known = status.era;
     loop {
-        let (held, heard) = (held.clone(), heard.clone());
-        let part = blocking(move || heard.testimony(&held, known)).await;
+        let (held, heard, anchor) = (held.clone(), heard.clone(), anchor.cloned());
+        let part = blocking(move || match anchor {
+            Some(anchor) => testimony_until(anchor, &held, known),
+            None => heard.testimony(&held, known),
+        })
+        .await;
         let send = || json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&part));
         // Behind a proxy, the request after a laggard's status goes to another node.
         if !send().await.is_ok_and(|receipt| receipt.news) {
@@ -114,4 +125,14 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
         }
         known += part.handovers.len() as u64;
     }
+}
+
+/// For a node of the history that `anchor` ended, which has the first `known` handovers.
+fn testimony_until(anchor: Anchor, held: &Held, known: u64) -> Testimony {
+    let Anchor { header, view, parent_view, certificate, .. } = anchor;
+    let stored = held.succession.handovers(known..held.succession.current().era());
+    let kept = stored.map_while(Result::ok).take_while(|it| it.view <= view);
+    // Only a handover is finalized in a later view than its own.
+    let finality = (view == header.view).then_some(Finality { header, parent_view, certificate });
+    Testimony::within(TESTIMONY_BYTES, known, kept, finality)
 }

@@ -5,6 +5,7 @@
 //! node learns what it has missed from any peer that it reaches or that reaches it, wherever either
 //! has moved, and whether or not it has a seat.
 
+mod ancestors;
 mod calling;
 mod census;
 mod forgers;
@@ -127,6 +128,7 @@ impl Courier {
         let Some((sender, Letter { from, era, content, .. })) = self.post().open(datagram, source)
         else {
             self.answer_released_call((datagram, source), now, socket);
+            self.answer_earlier_history((datagram, source), now, socket);
             return None;
         };
         match content {
@@ -202,7 +204,8 @@ impl Courier {
     }
 
     fn post(&self) -> Post<'_> {
-        Post { version: MESSAGES_VERSION, me: self.me, salt: &self.salt, known: self.succession() }
+        let (known, history) = (self.succession(), self.succession().first().history());
+        Post { version: MESSAGES_VERSION, history, me: self.me, salt: &self.salt, known }
     }
 
     fn seats(&self) -> &Seats {

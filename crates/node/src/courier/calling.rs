@@ -44,6 +44,7 @@ impl Courier {
             self.intake.check(now);
             self.post().deliver(to.peer, &self.call_to(to, Call::default()), socket);
             self.send_lock(to, socket);
+            self.call_in_earlier_histories(to, socket);
         }
     }
 

@@ -104,6 +104,8 @@ fn short_hash(parts: &[&[u8]]) -> Seal {
 pub struct Post<'a> {
     /// Of the messages. No letter opens under another.
     pub version: u16,
+    /// The same goes for this id.
+    pub history: &'a Digest,
     pub me: Option<ValidatorId>,
     /// Secret, and new with each run.
     pub salt: &'a [u8; 32],
@@ -120,8 +122,7 @@ impl Post<'_> {
     }
 
     fn seal(&self, token: &Token, letter: &[u8]) -> Seal {
-        let history = self.known.first().history();
-        short_hash(&[&self.version.to_be_bytes(), &history.0, token, letter])
+        short_hash(&[&self.version.to_be_bytes(), &self.history.0, token, letter])
     }
 
     /// Takes any bytes.

@@ -1,8 +1,11 @@
 //! Old verdicts that every node has lost, and backups that have some of them.
 
-use crate::cluster::{Cluster, handovers, pass};
+use crate::{
+    ancestors::continue_from,
+    cluster::{Cluster, handovers, pass},
+};
 use lattice_node::{Message, Node, Tap, Wait, anchor_in};
-use lattice_protocol::{Change, Committee, Genesis, Proof, ValidatorId, era_of};
+use lattice_protocol::{Change, Proof, ValidatorId, era_of};
 use lattice_store::{DataFile, Disk};
 use std::{ops::Range, sync::Arc};
 
@@ -135,18 +138,7 @@ async fn a_short_backups_verdicts_keep_their_proofs_when_the_network_goes_on_fro
         (0..4).for_each(|node| cluster.kill(node));
         let folder = cluster.machines[1].disk.clone();
         let anchor = anchor_in(&cluster.committee, folder.clone(), [0; 32]).unwrap().unwrap();
-        let anchors = vec![Node::anchor_after_fork(folder, anchor)];
-        let genesis = Genesis { anchors, ..cluster.committee.genesis().clone() };
-        cluster.committee = Committee::new(genesis).unwrap().into();
-        for node in 0..4 {
-            let (machine, history) = (&mut cluster.machines[node], cluster.committee.history());
-            machine.signing = <_>::default();
-            lattice_node::begin_log(machine.signing.clone(), history, node as ValidatorId).unwrap();
-            if node != 1 {
-                machine.disk = <_>::default();
-            }
-            cluster.start(node, None);
-        }
+        continue_from(&mut cluster, 1, Node::anchor_after_fork(folder, anchor));
         pass(120).await;
         for node in 0..4 {
             assert_eq!(unproved(&cluster, node), lost, "node {node}, after {rounds} rounds");

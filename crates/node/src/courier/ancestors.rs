@@ -1,0 +1,99 @@
+//! A witness for nodes whose disks have gone back to before the network was continued, genesis file and
+//! all (`docs/recovery.md`, rule A6).
+//!
+//! They can read nothing that is sealed or signed under the new id. But the anchor was signed under
+//! theirs, and exposes those who have forgotten it.
+
+use super::{
+    Courier,
+    letter::{Call, Content, Letter, Post, Sender},
+};
+use crate::node::finalization_of;
+use lattice_link::Socket;
+use lattice_ordering::{Ballot, CertifiedBallot};
+use lattice_protocol::{Anchor, Certificate, Header, VoteKind, era_of};
+use std::net::SocketAddr;
+use tokio::time::Instant;
+
+/// A call from a later era makes its recipient call back, with the caller's token.
+const LATER_ERA: u64 = u64::MAX;
+
+impl Courier {
+    /// Those of each earlier history in each release that has a hold, with the anchor that ended it.
+    fn ancestral_posts(&self) -> impl Iterator<Item = (Post<'_>, &Anchor)> {
+        let genesis = self.succession().first();
+        genesis.histories().iter().zip(&genesis.genesis().anchors).flat_map(|(history, anchor)| {
+            [self.post(), self.released_post()].map(|post| (Post { history, ..post }, anchor))
+        })
+    }
+
+    /// It may not know where this node is now.
+    pub(super) fn call_in_earlier_histories(&self, to: Sender, socket: &mut dyn Socket) {
+        if self.shows_a_lock() {
+            self.ancestral_posts().for_each(|(post, _)| invite(&post, to, socket));
+        }
+    }
+
+    /// Takes any bytes.
+    pub(super) fn answer_earlier_history(
+        &mut self,
+        (datagram, source): (&[u8], SocketAddr),
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) -> Option<()> {
+        let Letter { era, content, .. } = Letter::unchecked(datagram)?;
+        if era == LATER_ERA || !matches!(content, Content::Call(Call { is_passed_on: false, .. })) {
+            return None;
+        }
+        let open = |(nth, (post, _)): (_, (Post, _))| Some((nth, post.open(datagram, source)?.0));
+        let (nth, caller) = self.ancestral_posts().enumerate().find_map(open)?;
+        if caller.is_proven {
+            self.budget.allows(caller.peer, now).then(|| self.budget.spend(caller.peer, 2))?;
+        }
+        let (post, anchor) = self.ancestral_posts().nth(nth)?;
+        if !caller.is_proven {
+            invite(&post, caller, socket);
+            return Some(());
+        }
+        for lock in self.kept_of_era(anchor, era) {
+            let letter = post.write(caller, era, Content::Lock(Box::new(lock.into())));
+            post.deliver(caller.peer, &letter, socket);
+        }
+        Some(())
+    }
+
+    /// The last certificates of `era` that the anchor keeps.
+    fn kept_of_era(&self, anchor: &Anchor, era: u64) -> Vec<CertifiedBallot> {
+        if era < era_of(anchor.view) {
+            let ending = self.succession().handovers(era..era + 1).flatten();
+            return ending.map(|it| finalization_of(&it)).collect();
+        }
+        let Anchor { header, view, parent_view, certificate, notarized, .. } = anchor;
+        let finalized = certified(VoteKind::Finalize, header, [*view, *parent_view], certificate);
+        let notarized =
+            notarized.iter().filter(|it| it.header.verdict_count > header.verdict_count);
+        // It comes last, since it fails its check if it was only a draft.
+        let notarized = notarized.map(|it| {
+            certified(VoteKind::Notarize, &it.header, [it.view, it.parent_view], &it.certificate)
+        });
+        [finalized]
+            .into_iter()
+            .chain(notarized)
+            .filter(|it| era_of(it.ballot.view) == era)
+            .collect()
+    }
+}
+
+fn invite(post: &Post, to: Sender, socket: &mut dyn Socket) {
+    post.deliver(to.peer, &post.write(to, LATER_ERA, Content::Call(Call::default())), socket);
+}
+
+fn certified(
+    kind: VoteKind,
+    header: &Header,
+    [view, parent_view]: [u64; 2],
+    certificate: &Certificate,
+) -> CertifiedBallot {
+    let ballot = Ballot { kind, view, ..Ballot::notarize(header, parent_view) };
+    CertifiedBallot { ballot, certificate: certificate.clone() }
+}
