@@ -2,6 +2,7 @@
 
 use crate::{config::Config, signing_record::earlier_signer, upgrade::ratchet};
 use anyhow::{Context, bail, ensure};
+use lattice_node::{NodeError, check_history};
 use lattice_protocol::{Committee, Secret, ValidatorId};
 use lattice_store::{
     DataFile, Disk, FolderView, KeptHandovers, Known, NO_SEAT, Owner, Ownership, SigningFile,
@@ -26,7 +27,28 @@ pub fn inspect(
         "{data} holds history, but neither a label nor a journal says whose, so nothing was \
          changed. If it is this validator's, in this network, confirm that once with --adopt"
     );
+    ownership.validator.map_or(Ok(()), |me| check_source(genesis, &folder, me))?;
     Ok((folder, ownership))
+}
+
+/// Any other folder that is past the anchor is reset, and fetches from this one. If this one is too,
+/// then all may be, and no ledger at the anchor is left to fetch.
+fn check_source(
+    genesis: &Committee,
+    folder: &Arc<FolderView>,
+    me: ValidatorId,
+) -> anyhow::Result<()> {
+    let is_source = genesis.genesis().anchors.last().is_some_and(|it| it.is_made_from(me));
+    let has_gone_on =
+        || matches!(check_history(genesis, folder.clone()), Err(NodeError::BeyondAnchor { .. }));
+    ensure!(
+        !(is_source && has_gone_on()),
+        "the genesis file is out of date: it was made from this validator's data folder, which now has \
+         later heights. Nothing was changed, and no one should reset for this file. If the network goes \
+         on, keep the old one. Otherwise run `lattice genesis --continue` on the old one again. Only if \
+         others already go on under this file, move the data folder aside, and start the node"
+    );
+    Ok(())
 }
 
 /// Takes what the folder knows, and returns the latest committee that it or the signing record does.

@@ -6,7 +6,7 @@ use super::load;
 use crate::{files, output::Output, remote::NodeUrl};
 use anyhow::{Context, ensure};
 use lattice_node::{Node, anchor_in};
-use lattice_protocol::{Anchor, Committee, Digest, Genesis, era_of};
+use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId, era_of};
 use lattice_store::{FolderView, Known, NO_SEAT};
 use serde::Serialize;
 use std::{
@@ -77,7 +77,7 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let nodes = runtime.block_on(Survey::watch(&args.ask, &genesis))?;
-    let anchor = newest_in(&folder, data, &genesis)?;
+    let anchor = newest_in(&folder, data, &genesis, seat.unwrap_or(NO_SEAT))?;
     let (final_height, last) = (anchor.header.height, anchor.last_header());
     let kept = Reach { height: last.height, verdicts: last.verdict_count };
     // The folder's own node knows of its damage only once it has read there.
@@ -131,13 +131,18 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-fn newest_in(folder: &Arc<FolderView>, data: &Path, genesis: &Committee) -> anyhow::Result<Anchor> {
+fn newest_in(
+    folder: &Arc<FolderView>,
+    data: &Path,
+    genesis: &Committee,
+    seat: ValidatorId,
+) -> anyhow::Result<Anchor> {
     let name = data.display();
-    let anchor = anchor_in(genesis, folder.clone(), Anchor::salt_from(rand::random()));
+    let anchor = anchor_in(genesis, folder.clone(), Anchor::salt_from(rand::random(), seat));
     anchor.with_context(|| format!("cannot go on from {name}"))?.with_context(|| {
         format!(
-            "{name} holds no final height. If no folder does, there is nothing to continue: make a \
-             genesis with another --name"
+            "{name} holds no final height. If no folder does, and no `set-aside-N` inside one, there \
+             is nothing to continue: make a genesis with another --name"
         )
     })
 }
@@ -164,8 +169,9 @@ impl fmt::Display for Continued<'_> {
         self.doubts.iter().try_for_each(|doubt| writeln!(f, "despite  {doubt}"))?;
         write!(
             f,
-            "Give this very file to every operator and client: each run makes another history. The \
-             log goes on once {} validators have run `lattice init` with it and started.",
+            "Stop this folder's node now, and run `lattice init` with the new file. Only once that has \
+             passed, give this very file to every operator and client: each run makes another history. \
+             The log goes on once {} validators have run `lattice init` with it and started.",
             self.quorum
         )
     }

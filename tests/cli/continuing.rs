@@ -213,3 +213,57 @@ async fn accepting_the_loss_of_a_silent_node_does_not_give_up_what_another_has_s
     homes.folder.says(&forced.replace("0/data", "1/data"), 2, "with 2 verdicts");
     homes.folder.says(&forced, 0, "does not answer");
 }
+
+/// The missing nodes return after the file is made, and some operators take it before its maker does.
+async fn continue_after_being_overtaken(hasty: std::ops::Range<usize>) {
+    const CONTINUE: &str = "genesis --continue genesis.json --data 0/data --accept-loss --out";
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.folder.run(&format!("{CONTINUE} stale"), 0);
+    (0..4).for_each(|node| homes.start(node));
+    homes.decide(2).await;
+    (0..4).for_each(|node| homes.kill(node));
+    let with = |homes: &Homes, command, file, node| {
+        format!("{command} {} --genesis {file}", homes.flags(node))
+    };
+    for node in hasty.clone() {
+        homes.folder.run(&with(&homes, "reset --forget-history", "stale", node), 0);
+        homes.folder.run(&with(&homes, "init", "stale", node), 0);
+        homes.start_with(node, &["--genesis", "stale"]);
+    }
+    for node in hasty.clone() {
+        homes
+            .until(node, async |api| {
+                Some(matches!(api.status().await.ok()?.wait?, Wait::History { .. }))
+            })
+            .await;
+    }
+    hasty.for_each(|node| homes.kill(node));
+    for (command, code) in [("init", 2), ("reset --forget-history", 2), ("node", 3)] {
+        homes.folder.says(&with(&homes, command, "stale", 0), code, "is out of date");
+    }
+
+    homes.folder.run(&format!("{CONTINUE} next"), 0);
+    homes.shell("mv next genesis.json");
+    (0..4).for_each(|node| {
+        if homes.folder.exit_code(&with(&homes, "init", "genesis.json", node)) != 0 {
+            homes.folder.run(&with(&homes, "reset --forget-history", "genesis.json", node), 0);
+            homes.init(node);
+        }
+    });
+    (0..4).for_each(|node| homes.start(node));
+    homes.serve(1).await;
+    homes.serve(2).await;
+    homes.decide(3).await;
+}
+
+#[tokio::test]
+async fn a_file_that_its_own_folder_has_overtaken_empties_no_network() {
+    continue_after_being_overtaken(0..0).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_if_all_others_have_reset_for_it() {
+    continue_after_being_overtaken(1..4).await;
+}

@@ -14,8 +14,9 @@ pub enum NodeError {
     Snapshot,
     #[error(
         "the data folder has final heights, up to view {view}, that are no part of this genesis \
-         file's history. Check that the file is the one that the other operators use. If it is, \
-         they have given those heights up: keep a copy of the folder, and run `lattice reset`"
+         file's history. Check that the file is the one that the other operators use, and that \
+         `lattice init` has passed on the folder from which it was made. If so, they have given those \
+         heights up: keep a copy of the folder, and run `lattice reset`"
     )]
     BeyondAnchor { view: u64 },
     #[error(

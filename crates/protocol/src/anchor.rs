@@ -4,7 +4,7 @@
 //! Histories are named, not numbered. Two restores of one backup would pick the same number, and if
 //! higher numbers won, a quorum of retired keys could overrule a running network.
 
-use crate::{Certificate, Digest, Finality, Handover, Header, HexBytes, era_of};
+use crate::{Certificate, Digest, Finality, Handover, Header, HexBytes, ValidatorId, era_of};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -70,10 +70,15 @@ impl Anchor {
         }
     }
 
-    /// For a new anchor.
-    pub fn salt_from(mut random: [u8; 32]) -> [u8; 32] {
-        random[..TAGGED.len()].copy_from_slice(TAGGED);
+    /// For a new anchor, which is made from the data folder of the `source`.
+    pub fn salt_from(mut random: [u8; 32], source: ValidatorId) -> [u8; 32] {
+        let start = [TAGGED, &source.to_be_bytes()].concat();
+        random[..start.len()].copy_from_slice(&start);
         random
+    }
+
+    pub fn is_made_from(&self, validator: ValidatorId) -> bool {
+        self.salt.0 == Self::salt_from(self.salt.0, validator)
     }
 
     /// Whether it was made by a release whose events name their history. Its header cannot show

@@ -80,7 +80,7 @@ async fn a_page_follows_another_only_if_all_before_it_was_kept() {
 
 #[tokio::test]
 async fn an_id_of_0_5_0_is_not_taken_for_one_of_a_history_that_a_later_release_began() {
-    let [_, new] = salted(5, false, Anchor::salt_from([0; 32])).await;
+    let [_, new] = salted(5, false, Anchor::salt_from([0; 32], 0)).await;
     assert_eq!(resume(&new, "11-0-0").await, Ok(KEPT));
     assert_eq!(resume(&new, "17-0-0").await, Err(410));
 }
