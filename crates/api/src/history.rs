@@ -148,6 +148,11 @@ impl Proved {
         Self { finality, succession, archive, ending, ledger: None }
     }
 
+    #[cfg(test)]
+    pub(crate) fn with_ledger(self, ledger: Ledger) -> History {
+        History(Self { ledger: Some(ledger.into()), ..self })
+    }
+
     /// Fails if the log may have gone on without this, as when a rival history has left it behind.
     pub fn ensure_growing(&self) -> Result<(), ErrorBody> {
         self.ending.clone().map_or(Ok(()), Err)

@@ -103,18 +103,7 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
     let mut admissibility =
         verdict.map(|verdict| admissibility_in_closed_slot(Some(&verdict), &report));
     if let Err(refusal) = authenticate(&history, &entry) {
-        // A replaced key gets nothing more counted, but hears what became of its report.
-        let admissibility = admissibility.unwrap_or_else(|| history.ledger().admissibility(&entry));
-        let open = history.ledger().open_block(report.block.shard, report.block.slot);
-        // An objection that the ledger keeps for the backing has yet to count, under any key.
-        let is_held = open.is_some_and(|open| open.holds(&signed));
-        return match life_of(&history, report.block)?.filter(|_| is_held || is_over(admissibility))
-        {
-            Some(life_us) if history.is_by_a_holder(report.validator, &signed, &life_us)? => {
-                receipt(report.block, (!is_held).then_some(admissibility))
-            }
-            _ => Err(refusal),
-        };
+        return receipt_for_a_former_key(&history, &signed, admissibility)?.ok_or(refusal);
     }
     if admissibility.is_none() {
         admissibility = settle(api, history, entry, deadline).await?;
@@ -125,6 +114,25 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
         }
     }
     receipt(report.block, admissibility)
+}
+
+/// A replaced key gets nothing more counted, but hears what became of its report. `closed` is the
+/// report's standing, if its slot has a verdict.
+fn receipt_for_a_former_key(
+    history: &History,
+    signed: &Signed<Report>,
+    closed: Option<Admissibility>,
+) -> Result<Option<Receipt>, ErrorBody> {
+    let (ledger, Report { validator, block, .. }) = (history.ledger(), signed.message);
+    let admissibility = closed.unwrap_or_else(|| ledger.admissibility(&Entry::Report(*signed)));
+    // Protocol 5 kept an objection for the backing across a change of keys. It has yet to count.
+    let is_held = ledger.open_block(block.shard, block.slot).is_some_and(|it| it.holds(signed));
+    match life_of(history, block)?.filter(|_| is_held || is_over(admissibility)) {
+        Some(life_us) if history.is_by_a_holder(validator, signed, &life_us)? => {
+            receipt(block, (!is_held).then_some(admissibility)).map(Some)
+        }
+        _ => Ok(None),
+    }
 }
 
 /// The answer to a rightly signed entry whose slot has a verdict that settles it. That needs no ledger.
@@ -246,6 +254,9 @@ impl IntoResponse for Receipt {
         (if is_pending { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(self)).into_response()
     }
 }
+
+#[cfg(test)]
+mod former_keys;
 
 #[cfg(test)]
 mod tests {
