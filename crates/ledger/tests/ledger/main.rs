@@ -23,6 +23,7 @@ mod premises;
 mod retelling;
 mod roll_calls;
 mod roster;
+mod rotations;
 mod scattered_backers;
 mod seat_plays;
 mod seats;
