@@ -29,8 +29,11 @@ impl Archive {
         most_bytes: usize,
     ) -> Option<Remnant> {
         let reach = size.min(self.len());
-        let start =
-            (sequences.start..sequences.end.min(reach)).find(|&at| self.read(at).is_ok())?;
+        let mut held = sequences.start..sequences.end.min(reach);
+        // These come first, since an asker that refuses a certificate would never get past it.
+        let is_provable = |&at: &u64| self.path(at, size).is_ok() && self.read(at).is_ok();
+        let start = held.clone().find(is_provable);
+        let start = start.or_else(|| held.find(|&at| self.read(at).is_ok()))?;
         let vouched = finality.into_iter().chain(self.vouchers());
         let trees = [(size, None)]
             .into_iter()

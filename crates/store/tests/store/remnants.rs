@@ -120,6 +120,18 @@ fn with_no_hash_left_a_backup_gives_whole_peaks_and_its_certificate_the_rest() {
 }
 
 #[test]
+fn a_certificate_that_is_refused_costs_no_later_verdict() {
+    let ((_, peer), backup) = (without_verdicts_or_tree(), archive_of(&verdicts(0..40)));
+    peer.append(&verdicts(HELD..140)).and_then(|()| peer.flush()).unwrap();
+    let finality = finality_of(&frontier(40));
+    salvage(&peer, |asked, size| backup.remnant(asked, size, Some(finality.clone()), 2000), true);
+    let newcomer = archive_of(&[]);
+    newcomer.skip_to(&frontier(140)).unwrap();
+    salvage(&newcomer, |asked, size| peer.remnant(asked, size, None, 2000), false);
+    assert_eq!(proved(&newcomer, &frontier(140)), Vec::from_iter(HELD..140));
+}
+
+#[test]
 fn a_history_that_goes_on_differently_gives_only_what_is_shared() {
     for shared in [0, 1, 37, 64, 100] {
         let other = |it: Verdict| Verdict { closed_us: 999, ..it };
