@@ -11,8 +11,14 @@ A reviewer listed them. The [pages' tests](counted-report-told-late.md) and [two
 | Fewer lies near a run's end, and from leavers | Unchanged | By reading, each removes only lies that would make over a third faulty |
 | Expected lateness could hide a halt | Unchanged | By reading, `assert_not_late` plays on, and fails otherwise on a halt |
 
-A restart of all is already bounded beside the hold, by 9.5 s. Not restored: a mover's budget, which includes the hold; noise in runs below a CPU share of 1; the bound on added time in
-`a_block_whose_cheap_opening…`; and upgrades from 0.1.0 and 0.2.0 with a validator down.
+A restart of all is already bounded beside the hold, by 9.5 s.
+
+| Check | Now |
+|---|---|
+| A mover's budget, from 20 to 30 s | That test went with the pushes. Its successors allow no time at all over 400 eras, and a second under a flood |
+| Noise in runs below a CPU share of 1 | A third run has `host_noise`, on the usual workload. The other runs still have only their scenario's |
+| The time that short calls add, in `a_block_whose_cheap_opening…` | It asserted a doubt that slices no longer have. `cheap_units_do_not_make_a_call…` now bounds that time by 10 µs a call |
+| Upgrades from 0.1.0 and 0.2.0 with a validator down | The strict test is there, and **expected to fail** (`known_issue_an_original_of_the_second_release…`) |
 
 ## Four known issues that had no test
 

@@ -95,5 +95,6 @@ The authors made these changes, and the reviewer has not read them.
 | `shards.test.js` | It checks the order, and bounds the added time by the test's own length |
 | Guarded reports in `checks/eras.rs` | They need a seat in the block's life |
 | `others_stand_in_at_once…` | The exact list |
-| An unread `voted` among the planted bugs | Not restored. That bug only ever halts the log, and a halt no longer counts as a catch |
-| `a_node_whose_child_shows_nothing…`, and even units in `faulty_chain.rs` | Not restored |
+| An unread `voted` among the planted bugs | It is back, with its seeds and pattern. It only ever halts the log, so for it alone a halt is the catch |
+| `a_node_whose_child_shows_nothing…` | `so_it_does_from_one_peer_that_proves_it` has the steps above |
+| Even units in `faulty_chain.rs` | They are even again, except in `every_fault` |

@@ -35,4 +35,4 @@ With both files gone, 220 verdicts leave peaks of 128, 64, 16, 8 and 4. A backup
 
 **Cost.** Two more kinds of request, two more fields in the checkpoint, and a read of each peak's listing at a flush. Not measured. Nothing was run among more than four nodes.
 
-**What is left.** A follower still fetches in order, so a new one gets no old verdict past one that is lost everywhere. That is by reading.
+Followers and rebuilt indexes were [mended later](past-a-lost-verdict.md).

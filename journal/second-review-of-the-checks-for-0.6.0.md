@@ -76,3 +76,20 @@ had failed.
 over old tests were read, and of the others only lines that a later commit changed. Inline test modules were read only if
 their names end in `tests` and they lost or changed a line. Apart from the state at `6ba722ef`, a test that was added to an old file and
 then changed was read only in its last form. That a test failed before its fix is its author's result.
+
+## What was done about the looser ones
+
+The reviewer has not read these changes. No restored check failed.
+
+| | Now |
+|---|---|
+| 1 | The excuse needs `2q − n` others that the plan had stopped, cut off or slowed while a quorum ran. A unit test bounds it, and `fault-seeds` has seed 10000119. A fault of any line still counts all machines as slowed |
+| 2 | It runs with and without the wait, and all three must exit with 2 |
+| 3 | 3 s |
+| 4 | The old test is back in `log_time.rs` |
+| 5 | 5 s from the line in its log |
+| 6 | Cargo's settings are gone, so `cargo run` claims nothing. The CLI tests set the variable themselves. The check `followers` unsets it. `fault-seeds` runs seeds 0 to 127 a second time with `--first-hold`, which takes no run away as a draw would |
+| 7 | It forges any verdict, and none of that page may be taken |
+| 8 | Just `short` or `bad`, and the benched must differ without it |
+| 9 | `former_keys.rs` gives the route a ledger that holds the objection, and a handover that has replaced its key. It builds that state directly, and not by an upgrade |
+| 10 | Each must give the advice, or say that too few are up |
