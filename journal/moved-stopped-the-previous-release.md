@@ -4,4 +4,4 @@
 
 **Fix.** The child gets a copy without `moved`, in memory, so that no file is written before the switch. **Cost.** None. The old release still cannot use those addresses.
 
-**Test.** `it_gets_the_genesis_without_the_moves…`, which failed without the fix.
+**Test.** `it_gets_the_genesis_without_the_moves…`, which failed without the fix. Four nodes of the real 0.5.0 also switched with such a file, in one run.

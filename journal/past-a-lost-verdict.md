@@ -14,5 +14,5 @@ A lying upstream can make a hole only while no other brings a new height, and an
 
 **Cost.** A field in the checkpoint, and `until` in `/v1/history`. Not measured.
 
-**What is left.** A follower takes no verdict on a backup's certificate alone. While it has a hole, it answers 503 for a slot without a verdict, and at `/health`.
+**What is left.** A follower takes no verdict on a backup's certificate alone (`known_issue_a_follower_gets_what_only…`). While it has a hole, it answers 503 for a slot without a verdict, and at `/health`.
 An upstream of 0.5.0 cannot lead it past one.

@@ -37,4 +37,4 @@ anew, so a dispute waited its whole window for them, and the block took 62 s. No
 **A leaver's refused report cost a dispute its quorum.** In fault seed 5000032 exactly a quorum was up, and two of it had rotations that were put off. Their
 reports on an open block were refused, so its dispute ran out without a quorum, after 67 s. A leaver may now still report on the blocks that were open when its
 handover was first put off. Those end in their own time, so the wait stays bounded. By reading, a later block can still lack its quorum in this way.
-These two fixes have only their seeds as tests.
+The ledger's `rotations.rs` scripts both stories, and sweeps the time between the handover and the block. Without the fixes, the first dispute took 28 s for 8, and the second counted two reports for four.

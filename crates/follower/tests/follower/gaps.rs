@@ -86,3 +86,21 @@ async fn a_gap_hides_no_rival() {
     rival.run_until(|| follower.state(0) == UpstreamState::Rival).await;
     assert_eq!((follower.status().verdict_count, follower.status().missing_verdicts), (5, 0));
 }
+
+/// The upstream has the first five, but none of the hashes that lead from them to a later root.
+#[tokio::test]
+#[should_panic(expected = "it lacks what the upstream has")]
+async fn known_issue_a_follower_gets_what_only_an_old_certificate_proves() {
+    let (backup, disk) = (Validator::with(&genesis(), &verdicts(0..5)).await, MemoryDisk::new());
+    let lost = Validator::with(&genesis(), &verdicts(0..16)).await;
+    let mock = Mock::new(&genesis(), Arc::new(disk));
+    mock.archive.skip_to(&lost.archive.frontier()).unwrap();
+    let remnant = backup.archive.remnant(0..16, 16, backup.latest().finality().cloned(), 9999);
+    let lack = mock.archive.lacking_from(0).unwrap();
+    assert!(mock.archive.salvage(remnant.unwrap(), &lack, |_| true).unwrap());
+    mock.grow(&verdicts(16..20));
+    let validator = Validator::of(&mock).await;
+    let follower = Running::behind(&[&validator.url]).await;
+    validator.run_until(|| follower.is_ready_with(20)).await;
+    assert_eq!(unserved(&follower, 20), Vec::from_iter(5..16), "it lacks what the upstream has");
+}
