@@ -17,8 +17,13 @@ use tokio::{
 
 /// A look-up takes a thread, so only this many run at once, apart from slow ones.
 const AT_ONCE: usize = 4;
-/// With those. Each holds up to three sockets, and cannot be called off.
+/// With those, under the usual limit on open files. A look-up cannot be called off.
 const WITH_THE_SLOW: usize = 40;
+/// At a start no name is known to be slow, and a third of a large network's may hang.
+const MOST_WITH_THE_SLOW: usize = 400;
+const SOCKETS_OF_A_LOOK_UP: u64 = 3;
+const USUAL_DESCRIPTORS: u64 = 1024;
+pub(super) const WANTED_DESCRIPTORS: u64 = 4096;
 /// Of names that were slow last time, so that hung names leave room for the others.
 const SLOW_AGAIN: usize = 16;
 /// Enough for all that a seat has had, and for a newcomer's.
@@ -56,13 +61,16 @@ pub(super) struct Addresses {
 
 impl Addresses {
     /// Each of `peers` is `HOST:PORT`. Only addresses of the IP version of `own` are of use.
+    /// `descriptors` is the limit on open files.
     pub fn new<F: Future<Output = Found> + Send + 'static>(
         own: SocketAddr,
+        descriptors: u64,
         peers: impl Iterator<Item = String>,
         look_up: impl Fn(String) -> F + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
-        let (places, hosts, known) = (Arc::new(Places::new()), HashMap::new(), Vec::new());
+        let (places, hosts, known) =
+            (Arc::new(Places::new(descriptors)), HashMap::new(), Vec::new());
         let mut addresses = Self { own, look_up, places, hosts, known, others: HashMap::new() };
         addresses.known =
             peers.map(|peer| addresses.locate(peer).map(Some)).collect::<io::Result<_>>()?;
@@ -142,8 +150,10 @@ struct Places {
 }
 
 impl Places {
-    fn new() -> Self {
-        let [quick, all, slow_again] = [AT_ONCE, WITH_THE_SLOW, SLOW_AGAIN].map(Semaphore::new);
+    fn new(descriptors: u64) -> Self {
+        let spare = descriptors.min(WANTED_DESCRIPTORS).saturating_sub(USUAL_DESCRIPTORS);
+        let all = MOST_WITH_THE_SLOW.min(WITH_THE_SLOW + (spare / SOCKETS_OF_A_LOOK_UP) as usize);
+        let [quick, all, slow_again] = [AT_ONCE, all, SLOW_AGAIN].map(Semaphore::new);
         Self { quick, all, slow_again }
     }
 
@@ -220,7 +230,7 @@ mod tests {
             }
         };
         let peers = ["hung:1", "lapsed:1", "good:1", "127.0.0.4:1"].into_iter().map(String::from);
-        let addresses = Addresses::new(at(9), peers, look_up).unwrap();
+        let addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
         sleep(Duration::from_secs(1)).await;
         assert_eq!([0, 1, 2, 3].map(|v| addresses.of(v)), [None, None, Some(at(3)), Some(at(4))]);
 
@@ -256,7 +266,7 @@ mod tests {
             }
         };
         let peers = (0..900).map(|v| format!("host{:02}:{}", v % 60, 1000 + v));
-        let addresses = Addresses::new(at(9), peers, look_up).unwrap();
+        let addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
         sleep(SLOW_LOOK_UP / 4).await;
         assert_eq!(begun.load(Relaxed), AT_ONCE);
         sleep(Duration::from_secs(2)).await;
@@ -281,8 +291,13 @@ mod tests {
                 Ok(vec![at(host.load(Relaxed) as u8)])
             }
         };
-        let addresses =
-            Addresses::new(at(9), (0..900).map(|v| format!("host{v}:1")), look_up).unwrap();
+        let addresses = Addresses::new(
+            at(9),
+            USUAL_DESCRIPTORS,
+            (0..900).map(|v| format!("host{v}:1")),
+            look_up,
+        )
+        .unwrap();
         sleep(Duration::from_secs(1000)).await;
         assert_eq!(most.load(Relaxed), WITH_THE_SLOW);
         host.store(5, Relaxed);
@@ -292,10 +307,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_start_soon_finds_a_quorum_whichever_third_of_the_names_hangs() {
+        let thirds: [fn(usize) -> bool; 3] = [|v| v < 341, |v| v % 3 == 0, |v| v >= 682];
+        for hangs in thirds {
+            let look_up = move |name: String| async move {
+                if hangs(name.rsplit_once(':').unwrap().1.parse().unwrap()) {
+                    sleep(Duration::from_secs(30)).await;
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                Ok(vec![at(1)])
+            };
+            let peers = (0..1023).map(|v| format!("host{v}:{v}"));
+            let addresses = Addresses::new(at(9), WANTED_DESCRIPTORS, peers, look_up).unwrap();
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!((0..1023).filter_map(|v| addresses.of(v)).count(), 682);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_peer_that_moves_is_found_and_its_old_name_is_let_go() {
         let peers = ["old:1", "127.0.0.4:1"].into_iter().map(String::from);
         let look_up = |name: String| async move { Ok(vec![at(name.len() as u8)]) };
-        let mut addresses = Addresses::new(at(9), peers, look_up).unwrap();
+        let mut addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
         addresses.set(0, "127.0.0.2:1".into()).unwrap();
         addresses.set(1, "newer:1".into()).unwrap();
         assert!(addresses.set(0, "[::1]:1".into()).is_err());
@@ -307,7 +340,8 @@ mod tests {
     #[tokio::test]
     async fn a_seat_that_the_genesis_lacks_has_no_address_until_it_is_given_one() {
         let peers = ["127.0.0.1:1".to_owned()].into_iter();
-        let mut addresses = Addresses::new(at(9), peers, |_| async { Ok(Vec::new()) }).unwrap();
+        let mut addresses =
+            Addresses::new(at(9), USUAL_DESCRIPTORS, peers, |_| async { Ok(Vec::new()) }).unwrap();
         addresses.doubt(3);
         assert_eq!((addresses.of(3), addresses.elsewhere(3, "127.0.0.5:1")), (None, Some(at(5))));
         addresses.set(3, "127.0.0.4:1".into()).unwrap();
@@ -317,7 +351,9 @@ mod tests {
     #[tokio::test]
     async fn an_address_that_can_never_work_is_refused() {
         let peers = ["[::1]:4".to_owned()].into_iter();
-        let error = Addresses::new(at(9), peers, |_| async { Ok(Vec::new()) }).err().unwrap();
+        let error = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, |_| async { Ok(Vec::new()) })
+            .err()
+            .unwrap();
         assert!(error.to_string().contains("[::1]:4: it is of another IP version"), "{error}");
     }
 }

@@ -8,6 +8,7 @@ mod addresses;
 mod admission;
 mod allowance;
 mod clocks;
+mod descriptors;
 #[cfg(test)]
 mod fixtures;
 mod frame;
@@ -32,6 +33,7 @@ mod train;
 mod uplink;
 mod whereabouts;
 
+pub use descriptors::raise_descriptors;
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};
 pub use limiter::{Limit, Limiter};
 pub use mismatch::Mismatch;

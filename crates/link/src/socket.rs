@@ -1,7 +1,10 @@
 //! Datagrams to and from validators.
 
 use super::{
-    DATAGRAM_BYTES, MAX_MESSAGE_BYTES, addresses::Addresses, new_ports::NewPorts, spares::Spares,
+    DATAGRAM_BYTES, MAX_MESSAGE_BYTES,
+    addresses::{Addresses, WANTED_DESCRIPTORS},
+    new_ports::NewPorts,
+    spares::Spares,
 };
 use crate::timers::SEND_ERRORS_LOGGED_EVERY;
 use lattice_protocol::{Genesis, ValidatorId};
@@ -87,8 +90,9 @@ impl UdpSocket {
 
     fn bind_with(address: SocketAddr, genesis: &Genesis, send_bytes: usize) -> io::Result<Self> {
         let peers = genesis.validators.iter().map(|member| member.address.clone());
+        let descriptors = crate::raise_descriptors(WANTED_DESCRIPTORS)?;
         let look_up = |peer| async { Ok(lookup_host(peer).await?.collect()) };
-        let peers = Addresses::new(address, peers, look_up)?;
+        let peers = Addresses::new(address, descriptors, peers, look_up)?;
         let socket = std::net::UdpSocket::bind(address).map_err(|cause| {
             io::Error::new(cause.kind(), format!("cannot listen on UDP {address}: {cause}"))
         })?;

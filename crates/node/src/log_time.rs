@@ -227,10 +227,17 @@ mod tests {
 
     #[test]
     fn log_time_keeps_pace_with_leaders_that_are_a_second_apart() {
+        for leaders in [2, 16, 900] {
+            let pace = pace_among(leaders);
+            assert!((0.97..=1.0).contains(&pace), "{pace} among {leaders}");
+        }
+    }
+
+    fn pace_among(leaders: usize) -> f64 {
         let (start, hop) = (Instant::now(), Duration::from_secs(1));
-        let (mut drifts, mut now, mut log_time_us) = ([Drift::none(start); 2], start, 0);
+        let (mut drifts, mut now, mut log_time_us) = (vec![Drift::none(start); leaders], start, 0);
         for height in 0..200 {
-            let leader = height / 4 % 2;
+            let leader = height / 4 % leaders;
             now = drifts[leader].seen + 2 * hop;
             let step_us = drifts[leader].step_us(2 * hop, now);
             for (node, drift) in drifts.iter_mut().enumerate() {
@@ -240,8 +247,7 @@ mod tests {
             }
             log_time_us += step_us;
         }
-        let pace = Duration::from_micros(log_time_us).div_duration_f64(now - start);
-        assert!((0.97..=1.0).contains(&pace), "{pace}");
+        Duration::from_micros(log_time_us).div_duration_f64(now - start)
     }
 
     #[test]

@@ -3,9 +3,9 @@
 use crate::{Process, logs};
 use anyhow::Context;
 use lattice_follower::Follower;
+use lattice_link::raise_descriptors;
 use lattice_protocol::Committee;
 use lattice_store::Disk;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{io, net::SocketAddr, sync::Arc};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -27,7 +27,8 @@ impl Process {
         disk: Arc<dyn Disk>,
         upstreams: &[String],
     ) -> anyhow::Result<()> {
-        let (network, capacity) = (*genesis.id(), lattice_follower::capacity(raise_descriptors()?));
+        let network = *genesis.id();
+        let capacity = lattice_follower::capacity(raise_descriptors(WANTED_DESCRIPTORS)?);
         let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
         let mut builder = Builder::new_multi_thread();
         // At a limit on threads, Tokio would queue the disk's work for ever once its last had retired.
@@ -52,14 +53,6 @@ impl Process {
         logs::flush();
         outcome
     }
-}
-
-/// The usual soft limit of 1,024 would allow only a few hundred clients.
-fn raise_descriptors() -> io::Result<u64> {
-    let limit = getrlimit(Resource::Nofile);
-    let raised = limit.maximum.unwrap_or(u64::MAX).min(WANTED_DESCRIPTORS);
-    setrlimit(Resource::Nofile, Rlimit { current: Some(raised), ..limit })?;
-    Ok(raised)
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
