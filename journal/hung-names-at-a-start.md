@@ -12,7 +12,10 @@ so no one could reach the last third until two rounds of hung look-ups had ended
 |---|---|
 | Each node asks in an order of its own | Not built. Among 900 it would know 80 living peers, and a bare quorum would depend on detours |
 | A resolver library that can call a query off | Not built. It reads names differently from the system |
-| **Ask for 4,096 open files, and let up to 400 look-ups use the added ones** | RESULT |
+| **Ask for 4,096 open files, and let up to 400 look-ups use the added ones** | Chosen. Among 132 whose first 44 names hang, 40 s in place of 66 s, in one run each |
+
+The case among 300 still took 82 s, twice, and its control 40 s. There the 200 nodes had 20,000 hung look-ups on one loopback, with up to three sockets each,
+and the host's load passed 800. We blame that, but did not prove it.
 
 A lower hard limit leaves fewer places, down to the old 40. Names that are known to be slow still get only 16.
 

@@ -53,9 +53,9 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 46 | A block that splits `f` against `f` waits five minutes | Open | A fix was undone: `tie-near-twice-the-limit.md` |
 | 47 | A split block waits behind the backlog | Not reproduced | In 300 runs: `lateness-by-arithmetic.md` |
 | 48 | Both copies of a message take one stale relay | Not tried |  |
-| 49 | Log time runs slow on long paths among many | Not tried |  |
-| 50 | 300 hung host names delay a good one | Not tried |  |
-| 51 | Forged votes cost each leader a second | Not tried |  |
+| 49 | Log time runs slow on long paths among many | No bug | `hung-names-at-a-start.md` |
+| 50 | 300 hung host names delay a good one | Mended | Among 132 real nodes: `hung-names-at-a-start.md` |
+| 51 | Forged votes cost each leader a second | Open | Measured in `leaders.md`. No late verdict is known |
 | 52 | A flood makes a follower refuse good blocks | Mended | `floods-through-a-follower.md` |
 | 53 | 25 addresses hold all connections | Mended | `clients-that-held-a-witness.md`. Half-closed connections were not tried |
 | 54 | The host failed under 900 processes | Not tried |  |

@@ -22,7 +22,7 @@ A look-up gave up its place after 100 ms, so that a few hung names would hold up
 Now at most 40 run at all. The same script shows at most 46 threads and 151 descriptors, and `/health` answers at once.
 
 A bound lets hung names delay good ones again, so names that were slow last time get only 16 of the places. The first round after a start cannot know which those are.
-With 300 hung names of 10 s each, the last good one would be resolved after 75 s, by arithmetic, and until then its validator is reached by detours.
+With 300 hung names of 10 s each, the last good one would be resolved after 75 s, by arithmetic, and until then its validator is reached by detours. That was [mended later](hung-names-at-a-start.md).
 A resolver library that can call a query off would end that. It would also read names differently from the system's own resolver, which operators test with, so we did not take it.
 
 ## One `EINVAL` ended offload for all peers
