@@ -92,13 +92,12 @@ pub fn run<E: Executor>(
         let known = known.map_err(|cause| Unavailable(format!("{cause:#}")))?;
         place(&config, &committee, known, &secrets).map(|(secret, listen)| (record, secret, listen))
     };
-    let is_upgrading =
-        Upgrade::is_due(&config, &committee, &signing_record::place(&config, committee.id())?);
+    let is_upgrading = Upgrade::is_due(&config, &committee);
     if let Some(process) = process.as_mut().filter(|_| is_upgrading) {
         config.previous.iter().for_each(|_| source.make_way());
         let (record, _, listen) = prepare(false)?;
-        let upgrade = Upgrade::new(&config, &committee, listen);
-        let Some(shown) = process.unless_stopped(upgrade.await_switch(&record))? else {
+        let upgrade = Upgrade::new(&config, &committee, &record, listen);
+        let Some(shown) = process.unless_stopped(upgrade.await_switch())? else {
             return Ok(ExitCode::SUCCESS);
         };
         process.taken_over_at = shown.map_err(|cause| Unavailable(format!("{cause:#}")))?;

@@ -13,9 +13,9 @@ use crate::{config::Config, keyring::KeyFiles};
 use anyhow::Context;
 use course::{Course, Listened, Standing};
 use lattice_api::{client::Client, following::Testimony, hear_followers};
-use lattice_node::{Node, Outdated, Stance};
+use lattice_node::{Census, Keyring, Node, Outdated, Stance};
 use lattice_protocol::{Committee, Handover, Release, Secret, ValidatorId};
-use lattice_store::{FolderView, Journaled, KeptHandovers, Known, NO_SEAT};
+use lattice_store::{FolderView, Journaled, KeptHandovers, Known, NO_SEAT, SigningFile};
 use readiness::names_this_release;
 use roll_call::{ANSWERED_WITHIN, ASKED_AGAIN_AFTER, Asking, RollCall};
 use serde::Deserialize;
@@ -106,6 +106,7 @@ enum Occasion {
 pub struct Upgrade<'a> {
     config: &'a Config,
     genesis: &'a Arc<Committee>,
+    record: &'a Path,
     listen: SocketAddr,
     node: Client,
     /// See [`previous::is_prepared`].
@@ -138,10 +139,16 @@ fn seat_in(committee: &Committee, keys: &KeyFiles) -> anyhow::Result<(ValidatorI
 }
 
 impl<'a> Upgrade<'a> {
-    pub fn new(config: &'a Config, genesis: &'a Arc<Committee>, listen: SocketAddr) -> Self {
+    pub fn new(
+        config: &'a Config,
+        genesis: &'a Arc<Committee>,
+        record: &'a Path,
+        listen: SocketAddr,
+    ) -> Self {
         Self {
             config,
             genesis,
+            record,
             listen,
             node: Client::new(&format!("http://{}", config.api)),
             is_previous_prepared: config.previous.as_deref().is_some_and(previous::is_prepared),
@@ -161,29 +168,24 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Whether an earlier release has run on these files, or may be about to, and this one has not.
-    pub fn is_due(config: &Config, genesis: &Committee, record: &Path) -> bool {
+    pub fn is_due(config: &Config, genesis: &Committee) -> bool {
         let has_journal = |folder| matches!(Journaled::read(&folder, genesis.id()), Ok(Some(_)));
-        // An empty folder may be a newcomer's, in an old network. But one whose signing record is left may
-        // be the only witness of lost history, and a node that waits shows none. `init` leaves only a lock.
-        let must_start = (record.exists() || config.data.join("lock").exists())
+        // As `init` leaves it. An empty folder may be a wiped node's or a newcomer's, in an old network.
+        let is_a_founder_s = config.data.join("lock").exists()
             && ratchet::latest_in(&config.data).is_none()
             && !FolderView::open(&config.data).is_ok_and(has_journal);
-        !ratchet::has_advanced(&config.data) && (config.previous.is_some() || !must_start)
+        !ratchet::has_advanced(&config.data) && (config.previous.is_some() || !is_a_founder_s)
     }
 
     /// Returns once this release may take the files, which is for good. Gives the last height that
     /// the previous release showed, if it was running and ready then.
-    pub async fn await_switch(&self, record: &Path) -> anyhow::Result<Option<u64>> {
+    pub async fn await_switch(&self) -> anyhow::Result<Option<u64>> {
         previous::await_end_of_orphan(self.listen, &self.config.data).await;
         let folder = FolderView::open(&self.config.data)?;
         if let Some(journal) = Journaled::read(&folder, self.genesis.id())? {
             self.reached.set(Node::height_reached(&journal));
         }
-        if let Some(kept) = KeptHandovers::view(record) {
-            Known::read_each(self.genesis.clone(), Arc::new(kept), |it| {
-                self.latest_switch.note(&it)
-            });
-        }
+        self.read_kept_handovers(|it| self.latest_switch.note(&it));
         let (mut course, mut rest) = (self.choose(Occasion::Start).await?, Duration::ZERO);
         let Some(program) = &self.config.previous else { return Ok(None) };
         let mut shown = None;
@@ -202,6 +204,21 @@ impl<'a> Upgrade<'a> {
         }
         tracing::info!("{SWITCHED}");
         Ok(shown)
+    }
+
+    fn read_kept_handovers(&self, take: impl FnMut(Handover)) {
+        if let Some(kept) = KeptHandovers::view(self.record) {
+            Known::read_each(self.genesis.clone(), Arc::new(kept), take);
+        }
+    }
+
+    /// Neither release runs, and the others may be back on snapshots (`docs/recovery.md`, rule T7).
+    fn testify(&self, census: &mut Census) -> anyhow::Result<()> {
+        self.read_kept_handovers(|it| census.hear(vec![it], None));
+        let folder = Arc::new(FolderView::open(&self.config.data)?);
+        let record = Arc::new(SigningFile::view(self.record).unwrap_or_default());
+        census.testify(folder, record, || self.keys().latest());
+        Ok(())
     }
 
     fn standing_switch(&self) -> Option<Switch> {
@@ -232,6 +249,7 @@ impl<'a> Upgrade<'a> {
     /// Listens on the node's own ports until it has a release to run.
     async fn choose(&self, occasion: Occasion) -> anyhow::Result<Course> {
         let (mut call, wait_begun) = (self.roll_call(self.listen)?, Notify::new());
+        self.testify(&mut call.census)?;
         let (committee, (heard, proofs)) = (call.committee().clone(), mpsc::channel());
         let serving = async {
             wait_begun.notified().await;

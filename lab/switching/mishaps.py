@@ -223,16 +223,45 @@ def all_go_back_to_snapshots_beside_a_follower(scene: Scene) -> None:
     _restore_in_vain(scene, SEATS)
 
 
-def so_they_do_while_its_upstream_waits_without_the_flag(scene: Scene) -> None:
+def _decide_past_snapshots(scene: Scene) -> None:
     for validator in SEATS:
         scene.kill(validator)
     for validator in SEATS:
         take_snapshot(scene.folder, scene.folder / "snapshot", validator)
         scene.start(validator)
     scene.decide_in_time()
+
+
+def so_they_do_while_its_upstream_waits_without_the_flag(scene: Scene) -> None:
+    _decide_past_snapshots(scene)
     scene.upgraded, scene.plain = set(SEATS), {0}
     _follow_node_0(scene)
     _restore_in_vain(scene, SEATS)
+
+
+def _go_back_beside_a_waiting_witness(scene: Scene, *, is_wiped: bool, place: int = 3) -> None:
+    _decide_past_snapshots(scene)
+    scene.get(3, verdict_path(scene.decide(next(scene.numbers)).verdict))
+    scene.kill(3)
+    if is_wiped:
+        shutil.rmtree(scene.folder / "data3")
+    scene.upgraded, scene.plain = {3}, {3}
+    scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(place)])
+    scene.await_line(3, LEAVES_ITS_FILES)
+    _restore_in_vain(scene, range(3))
+    demand(not scene.has_taken_files(3), "the witness can no longer go back")
+
+
+def the_old_release_goes_back_beside_a_witness_that_waits(scene: Scene) -> None:
+    _go_back_beside_a_waiting_witness(scene, is_wiped=False)
+
+
+def so_it_does_beside_a_wiped_witness_that_waits(scene: Scene) -> None:
+    _go_back_beside_a_waiting_witness(scene, is_wiped=True)
+
+
+def so_it_does_beside_a_moved_witness_that_waits(scene: Scene) -> None:
+    _go_back_beside_a_waiting_witness(scene, is_wiped=False, place=9)
 
 
 STORIES = [
@@ -247,11 +276,14 @@ STORIES = [
     a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved,
     all_go_back_to_snapshots_beside_a_follower,
     so_they_do_while_its_upstream_waits_without_the_flag,
+    the_old_release_goes_back_beside_a_witness_that_waits,
+    so_it_does_beside_a_wiped_witness_that_waits,
+    so_it_does_beside_a_moved_witness_that_waits,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
-KNOWN_ISSUES = [a_wiped_node_starts_without_the_flag]
+KNOWN_ISSUES: list[Callable[[Scene], None]] = []
 """These are expected to break (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,

@@ -104,13 +104,8 @@ pub async fn find_seat_beside_clients(
     let key = secret.signing_key();
     let mut courier = Courier::new(None, succession, seed, Instant::now());
     // Its key may be named only by handovers that it has lost, and its peers too.
-    if courier.succession().seat_of(&key).is_none()
-        && let Some(seat) = recalled_seat(genesis, &*disk, &signing)
-    {
-        let mut certificates = certificates_in(genesis, disk.clone()).unwrap_or_default();
-        let record = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
-        certificates.extend(record.proofs().cloned());
-        courier.show_lock(&certificates, seat, || vec![secret.clone()]);
+    if courier.succession().seat_of(&key).is_none() {
+        show_stored_lock(&mut courier, disk.clone(), &signing, || vec![secret.clone()]);
     }
     let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));
     let mut next_call = Instant::now();
@@ -154,6 +149,21 @@ pub async fn find_seat_beside_clients(
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
         }
     }
+}
+
+/// Makes a witness of a node that cannot start yet. It writes nothing.
+pub(crate) fn show_stored_lock(
+    courier: &mut Courier,
+    disk: Arc<dyn Disk>,
+    signing: &Arc<dyn SigningDisk>,
+    keys: impl FnOnce() -> Vec<Secret>,
+) {
+    let genesis = courier.succession().first().clone();
+    let seat = recalled_seat(&genesis, &*disk, signing).unwrap_or(NO_SEAT);
+    let mut certificates = certificates_in(&genesis, disk).unwrap_or_default();
+    let record = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
+    certificates.extend(record.proofs().cloned());
+    courier.show_lock(&certificates, seat, keys);
 }
 
 /// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.

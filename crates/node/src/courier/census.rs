@@ -7,10 +7,10 @@ use super::{
     Courier, Sender, Testimony,
     letter::{Call, Content, Letter, Post},
 };
-use crate::{NodeError, peer::Peer, stored_succession};
+use crate::{NodeError, peer::Peer, seat::show_stored_lock, stored_succession};
 use lattice_link::Socket;
-use lattice_protocol::{Committee, Finality, Handover, ValidatorId};
-use lattice_store::{Disk, NO_SEAT, StoredSuccession};
+use lattice_protocol::{Committee, Finality, Handover, Secret, ValidatorId};
+use lattice_store::{Disk, NO_SEAT, SigningDisk, StoredSuccession};
 use std::{net::SocketAddr, sync::Arc};
 use tokio::time::Instant;
 
@@ -64,6 +64,16 @@ impl Census {
         self.0.hear(Testimony { handovers, finality });
     }
 
+    /// The same for what the node's own files prove. It may be the only one whose disk has not gone back.
+    pub fn testify(
+        &mut self,
+        folder: Arc<dyn Disk>,
+        signing: Arc<dyn SigningDisk>,
+        keys: impl FnOnce() -> Vec<Secret>,
+    ) {
+        show_stored_lock(&mut self.0, folder, &signing, keys);
+    }
+
     /// Asks the next seat in turn.
     pub fn seek_handovers(&mut self, socket: &mut dyn Socket) -> Result<(), NodeError> {
         self.0.settled(Instant::now())?;
@@ -94,26 +104,32 @@ impl Census {
             return None;
         }
         self.0.receive((datagram, source), Instant::now(), socket);
-        self.read_answer(datagram)
+        let (answer, sender) = self.read_answer(datagram)?;
+        // That node may know no address at which its own calls are heard.
+        if answer.stance == Stance::Previous {
+            let to = Sender { peer: Peer::At(source), ..sender };
+            self.0.send_released_locks(to, answer.era, socket);
+        }
+        Some(answer)
     }
 
-    fn read_answer(&self, datagram: &[u8]) -> Option<CensusAnswer> {
+    fn read_answer(&self, datagram: &[u8]) -> Option<(CensusAnswer, Sender)> {
         let Letter { from, era, content: Content::Call(call), .. } = Letter::unchecked(datagram)?
         else {
             return None;
         };
         let as_answer_of = |seat| {
-            let is_sealed_by = |post: Post| {
-                post.open(datagram, alias_of(seat)).is_some_and(|(it, _)| it.is_proven)
+            let sender_under = |post: Post| {
+                post.open(datagram, alias_of(seat)).map(|(it, _)| it).filter(|it| it.is_proven)
             };
-            let stance = if is_sealed_by(self.0.post()) {
+            let (stance, sender) = if let Some(sender) = sender_under(self.0.post()) {
                 let stances = [Stance::Upgraded, Stance::Either, Stance::Waiting];
-                stances.into_iter().find(|&it| it as u8 == call.doublings)
+                (stances.into_iter().find(|&it| it as u8 == call.doublings)?, sender)
             } else {
                 // A witness of this release uses the previous one's seal too, but names no era.
-                (is_sealed_by(self.0.released_post()) && era != NO_ERA).then_some(Stance::Previous)
+                (Stance::Previous, sender_under(self.0.released_post()).filter(|_| era != NO_ERA)?)
             };
-            Some(CensusAnswer { seat, stance: stance?, era })
+            Some((CensusAnswer { seat, stance, era }, sender))
         };
         match from {
             // A new operator of this release cannot learn its seat from the previous one.

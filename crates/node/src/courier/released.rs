@@ -5,11 +5,10 @@
 
 use super::{
     Courier,
-    letter::{Call, Content, Letter, Post},
+    letter::{Call, Content, Letter, Post, Sender},
 };
 use crate::node::finalization_of;
 use lattice_link::Socket;
-use lattice_ordering::CertifiedBallot;
 use std::net::SocketAddr;
 use tokio::time::Instant;
 
@@ -32,26 +31,31 @@ impl Courier {
         else {
             return;
         };
-        let answer = if !caller.is_proven {
+        if !caller.is_proven {
             // A later era makes it call again, with our token.
-            Some((u64::MAX, Content::Call(Call::default())))
+            self.send_released(caller, u64::MAX, Content::Call(Call::default()), socket);
         } else if self.budget.allows(caller.peer, now) {
             self.budget.spend(caller.peer, 1);
-            self.newest_of_era(era).map(|it| (era, Content::Lock(Box::new(it.into()))))
-        } else {
-            None
-        };
-        if let Some((era, content)) = answer {
-            let post = self.released_post();
-            post.deliver(caller.peer, &post.write(caller, era, content), socket);
+            self.send_released_locks(caller, era, socket);
         }
     }
 
-    fn newest_of_era(&self, era: u64) -> Option<CertifiedBallot> {
-        match era < self.era() {
-            true => Some(finalization_of(&self.succession().handovers(era..era + 1).next()?.ok()?)),
-            false => self.shown_of_era(era).cloned(),
+    /// To a node in `era`. One that it cannot check comes last, since it then ignores the sender.
+    pub(super) fn send_released_locks(&self, to: Sender, era: u64, socket: &mut dyn Socket) {
+        let locks = if era < self.era() {
+            let ending = self.succession().handovers(era..era + 1).flatten().next();
+            [ending.map(|it| finalization_of(&it).into()), None]
+        } else {
+            [self.shown_of_era(era).cloned().map(Into::into), self.own_lock_after(era).cloned()]
+        };
+        for lock in locks.into_iter().flatten() {
+            self.send_released(to, era, Content::Lock(Box::new(lock)), socket);
         }
+    }
+
+    fn send_released(&self, to: Sender, era: u64, content: Content, socket: &mut dyn Socket) {
+        let post = self.released_post();
+        post.deliver(to.peer, &post.write(to, era, content), socket);
     }
 
     pub(super) fn released_post(&self) -> Post<'_> {
