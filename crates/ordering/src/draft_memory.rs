@@ -41,6 +41,10 @@ impl DraftMemory {
         &self.stalled
     }
 
+    pub(crate) fn last_view(&self) -> u64 {
+        self.last_view
+    }
+
     pub(crate) fn may_have_cast(&self, vote: &Ballot) -> bool {
         self.unlisted_from.is_some_and(|first| (first..=self.last_view).contains(&vote.view))
             || self.votes.contains(&fingerprint(vote))

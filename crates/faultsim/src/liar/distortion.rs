@@ -119,6 +119,7 @@ impl Liar {
                 credence: Credence::Sure,
                 mark: None,
                 voted: None,
+                drafted: <_>::default(),
             },
             5 => return fetch(Item::Batches { newest: digest, above: view }),
             6 => return fetch(Item::Verdicts { from: view, to: u64::MAX, size: other }),

@@ -112,6 +112,7 @@ pub fn one_of_each_message() -> Vec<Message> {
             credence: ordering::Credence::Sure,
             mark: None,
             voted: Some(0),
+            drafted: <_>::default(),
         },
         ordering::Message::Ticket(ticket),
     ];

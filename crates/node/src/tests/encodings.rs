@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (5, "01ef179b87e7c4d8415f100d4480556631b2f10a04b9cc25d4647cc626dccc61"),
+        (5, "5f5eaee127798749e4614cbc105e51ea0d441d883fa52ee615f15704fe853911"),
         "once a version is released, another digest needs another version"
     );
 }

@@ -83,6 +83,7 @@ impl Node {
                     credence,
                     mark: None,
                     voted: Some(0),
+                    drafted: <_>::default(),
                 };
                 replica.receive(peer, answer, now);
             }

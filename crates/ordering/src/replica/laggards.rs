@@ -5,26 +5,45 @@
 //! on without the witnesses. It looks the same if the first third lies and the second has lagged, but
 //! such liars could fork the log anyway.
 
-use super::{Claim, Credence, Replica};
-use lattice_protocol::ValidatorId;
+use super::{Claim, Credence, Hold, Replica};
+use crate::{CertifiedBallot, Drafted};
+use lattice_protocol::{Digest, ValidatorId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the peers that have restarted last said of their records.
 #[derive(Default)]
 pub struct PeersRecords {
-    rolled_back: BTreeSet<ValidatorId>,
+    /// Each with the batch of a draft that it has forgotten.
+    rolled_back: BTreeMap<ValidatorId, Option<Digest>>,
     voted: BTreeMap<ValidatorId, u64>,
+    behind_a_draft: BTreeSet<ValidatorId>,
 }
 
 impl PeersRecords {
-    pub fn note(&mut self, peer: ValidatorId, credence: Credence, voted: Option<u64>) {
+    pub fn note(
+        &mut self,
+        peer: ValidatorId,
+        credence: Credence,
+        voted: Option<u64>,
+        forgotten: Option<Digest>,
+    ) {
         self.rolled_back.remove(&peer);
         self.voted.remove(&peer);
+        match credence {
+            Credence::Behind => self.behind_a_draft.insert(peer),
+            // It may have found the same as this node is about to.
+            Credence::Doubtful if voted.is_some() => false,
+            _ => self.behind_a_draft.remove(&peer),
+        };
         match voted {
             _ if credence == Credence::Sure => {}
             Some(view) => _ = self.voted.insert(peer, view),
-            None => _ = self.rolled_back.insert(peer),
+            None => _ = self.rolled_back.insert(peer, forgotten),
         }
+    }
+
+    pub fn may_have_gone_back(&self, peer: ValidatorId) -> bool {
+        self.rolled_back.contains_key(&peer) || self.behind_a_draft.contains(&peer)
     }
 }
 
@@ -34,6 +53,20 @@ impl Replica {
         let before_hold = self.released_hold().map_or(u64::MAX, |it| it.progress.view);
         let is_rolled_back = self.claim == Claim::RolledBack && self.saved_voted > 0;
         (!is_rolled_back).then_some(self.saved_voted.min(before_hold))
+    }
+
+    pub(super) fn drafted(&self) -> Drafted {
+        // The stalled ones go with the same answer.
+        let mut shown = self.stalled_drafts().chain(self.certificates.drafts().values());
+        let is_forgotten = |it: &&CertifiedBallot| {
+            it.certificate.signers.contains(self.me) && self.lacks_draft(&it.ballot)
+        };
+        let forgotten =
+            (self.claim == Claim::RolledBack).then(|| shown.find(is_forgotten)).flatten();
+        Drafted {
+            last_view: self.record.drafts.last_view().max(self.record.locked_view()),
+            forgotten: forgotten.map(|it| it.ballot.header),
+        }
     }
 
     /// Rule T8. It has helped those that went back to notarize a rival, which outranks the witness's lock.
@@ -49,21 +82,47 @@ impl Replica {
         }
     }
 
-    pub(super) fn doubt_record_if_a_quorum_is_behind(&mut self) {
-        let (seats, newest) = (self.committee.seats(), self.progress().notarized);
-        let PeersRecords { rolled_back, voted } = &self.hold.records;
-        // More leave no quorum anyway.
+    /// More leave no quorum anyway.
+    fn vouches_beside_just_a_third(&self) -> bool {
+        let seats = self.committee.seats();
         let just_a_third = 2 * seats.quorum() - seats.count()..=seats.faulty();
-        let is_from_before = self.joined().is_none_or(|view| self.is_holding() && newest < view);
-        let is_behind = self.claim == Claim::Own
+        just_a_third.contains(&self.hold.records.rolled_back.len())
+            && matches!(self.claim, Claim::Own | Claim::First)
             && !self.hold.run.was_trusted
-            && self.recorded_view() < Some(newest);
-        let others_behind = || voted.values().filter(|&&view| view < newest).count();
-        if !(just_a_third.contains(&rolled_back.len())
-            && is_from_before
-            && is_behind
-            && rolled_back.len() + others_behind() + 1 >= seats.quorum())
-        {
+    }
+
+    /// A third misses some draft in many a plain hold, so only one from before this run counts. It is
+    /// not if one of its signers, which has not gone back, has since been heard without it.
+    ///
+    /// New drafts reuse the views of lost ones, so peers cannot tell this from a view, and are told.
+    pub(super) fn lacks_a_forgotten_draft(&self) -> bool {
+        let Hold { records, run, .. } = &self.hold;
+        let is_from_before = |draft: &CertifiedBallot| {
+            let signers = draft.certificate.signers.iter();
+            let witnesses = signers.filter(|it| !records.rolled_back.contains_key(it));
+            let mut said = witnesses.filter_map(|it| run.drafted_at_first.get(&it));
+            said.all(|&view| view >= draft.ballot.view)
+        };
+        let named = records.rolled_back.values().flatten();
+        let mut forgotten = named.filter_map(|batch| self.certificates.drafts().get(batch));
+        self.vouches_beside_just_a_third()
+            && (self.joined().is_none() || self.is_holding())
+            && forgotten.any(|it| self.lacks_draft(&it.ballot) && is_from_before(it))
+    }
+
+    pub(super) fn doubt_record_if_a_quorum_is_behind(&mut self) {
+        if !self.vouches_beside_just_a_third() {
+            return;
+        }
+        let newest = self.progress().notarized;
+        let PeersRecords { rolled_back, voted, behind_a_draft } = &self.hold.records;
+        let is_quorum = |others| rolled_back.len() + others + 1 >= self.committee.seats().quorum();
+        let is_from_before = self.joined().is_none_or(|view| self.is_holding() && newest < view);
+        let lacks_notarization = is_from_before
+            && self.recorded_view() < Some(newest)
+            && is_quorum(voted.values().filter(|&&view| view < newest).count());
+        let lacks_draft = is_quorum(behind_a_draft.len()) && self.lacks_a_forgotten_draft();
+        if !(lacks_notarization || lacks_draft) {
             return;
         }
         tracing::warn!(

@@ -68,6 +68,8 @@ pub struct Outlook<'a> {
     pub has_listened: bool,
     /// Whether it knows of any batch of the history in force.
     pub has_begun: bool,
+    /// See [`Credence::Behind`].
+    pub is_behind: bool,
 }
 
 /// With this node.
@@ -146,6 +148,7 @@ impl Rejoin {
         let own = if is_backed(answers, outlook) { Credence::Intact } else { Credence::Own };
         match claim {
             Claim::Trusted if has_heard_enough => Credence::Intact,
+            Claim::Own | Claim::First if has_heard_enough && outlook.is_behind => Credence::Behind,
             Claim::First if !outlook.has_begun => Credence::First,
             Claim::Own | Claim::First if has_heard_enough => own,
             Claim::Own | Claim::First => Credence::Listening,
@@ -165,7 +168,9 @@ impl Rejoin {
         let Self::Asking { answers, .. } = self else { return Credence::Sure };
         let has_heard = answers.of(asker).is_some() && !theirs.is_ahead_of(&outlook.ours);
         match self.credence(claim, outlook) {
-            Credence::Own | Credence::Intact if !has_heard => Credence::Listening,
+            Credence::Own | Credence::Behind | Credence::Intact if !has_heard => {
+                Credence::Listening
+            }
             credence => credence,
         }
     }

@@ -21,6 +21,8 @@ pub enum Credence {
     Holding { left_ms: u16 },
     /// It has its own record, but has yet to hear the asker, or enough others. So it may understate.
     Listening,
+    /// As `Own`, but its record lacks a draft that a third has forgotten. So it may have gone back too.
+    Behind,
 }
 
 impl Credence {
@@ -29,7 +31,7 @@ impl Credence {
         match self {
             Self::Doubtful | Self::Listening => false,
             Self::First => !has_begun,
-            Self::Own | Self::Intact | Self::Holding { .. } | Self::Sure => true,
+            Self::Own | Self::Behind | Self::Intact | Self::Holding { .. } | Self::Sure => true,
         }
     }
 

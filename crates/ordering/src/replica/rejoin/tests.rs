@@ -59,6 +59,7 @@ fn no_step_of_a_start_lessens_what_a_node_says_or_may_do() {
     for (validators, has_begun) in (4..=7).flat_map(|it| [(it, false), (it, true)]) {
         let (committee, ladder) = (committee(validators), ladder(has_begun));
         let outlook = |has_listened| Outlook {
+            is_behind: false,
             seats: committee.seats(),
             ours: START,
             has_listened,
@@ -99,7 +100,8 @@ fn play(pasts: &[Past], seats: &Seats, has_begun: bool) -> Vec<bool> {
         Past::Running => Some((past, Own, Rejoin::Joined { view: 1 })),
         Past::Started(claim) => Some((past, claim, Rejoin::new())),
     }));
-    let mut outlook = Outlook { seats, ours: START, has_listened: true, has_begun };
+    let mut outlook =
+        Outlook { seats, ours: START, has_listened: true, has_begun, is_behind: false };
     for _ in 0..2 * ladder(has_begun).len() {
         for (asker, peer) in (0..nodes.len().pow(2))
             .map(|it| (it / nodes.len(), it % nodes.len()))

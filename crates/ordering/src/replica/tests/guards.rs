@@ -48,6 +48,7 @@ fn a_forgery_is_blamed_on_its_sender_and_goes_no_further() {
             credence: Credence::Sure,
             mark: None,
             voted: Some(0),
+            drafted: <_>::default(),
         },
     ] {
         assert!(is_only_blame(&network.receive(liar, message.clone()), liar), "{message:?}");
@@ -163,6 +164,7 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
                     credence: Credence::Sure,
                     mark: None,
                     voted: Some(0),
+                    drafted: <_>::default(),
                 },
             );
         }
@@ -201,6 +203,7 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
                 credence: Credence::Sure,
                 mark: None,
                 voted: Some(0),
+                drafted: <_>::default(),
             },
             _ => {
                 Message::Vote(Vote { ballot: Ballot { kind, ..Ballot::nullify(view) }, signature })

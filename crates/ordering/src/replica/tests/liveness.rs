@@ -50,6 +50,7 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
                         credence: Credence::Sure,
                         mark: None,
                         voted: Some(0),
+                        drafted: <_>::default(),
                     },
                 );
             }
@@ -141,6 +142,7 @@ fn liars_that_keep_asking_for_a_proposal_do_not_keep_it_from_the_honest() {
                         credence: Credence::Sure,
                         mark: None,
                         voted: Some(0),
+                        drafted: <_>::default(),
                     },
                 );
             }

@@ -45,9 +45,7 @@ fn stories(validators: u16) -> impl Iterator<Item = Story> {
     // The batch became final without the witnesses, so no one else can have lagged.
     let stale = [Evidence::Marks, Evidence::StaleLock, Evidence::Draft]
         .map(|it| [SHORT, LONG].map(|view| (it, view, 0)));
-    // Among a multiple of three, a draft exposes only a third, which may as well be lying.
-    let stale = stale.into_iter().take(if validators.is_multiple_of(3) { 2 } else { 3 });
-    knowing.into_iter().flatten().chain(stale.flatten()).flat_map(of)
+    knowing.into_iter().flatten().chain(stale.into_iter().flatten()).flat_map(of)
 }
 
 fn cases(validators: u16) -> Vec<Case> {

@@ -79,6 +79,7 @@ fn a_node_without_its_record_takes_its_view_and_lock_from_the_answers() {
                 credence: Credence::Sure,
                 mark: None,
                 voted: Some(0),
+                drafted: <_>::default(),
             },
         );
     }
