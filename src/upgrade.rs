@@ -233,14 +233,18 @@ impl<'a> Upgrade<'a> {
     fn standing(&self, call: &mut RollCall, occasion: Occasion) -> (ValidatorId, Standing) {
         call.new_handovers().for_each(|it| self.latest_switch.note(&it));
         let (me, switch) = (self.seat(call.committee()), self.standing_switch());
-        let may_be_restored = switch.is_some_and(|Switch { era, .. }| {
+        let is_child_deaf = occasion == Occasion::Start && !self.is_previous_prepared;
+        let lacks_switch = switch.is_some_and(|Switch { era, .. }| {
             // Otherwise any quorum of the previous release has a node that shows the child the switch.
             let informed =
                 call.count(|it, at| matches!(it, Stance::Previous | Stance::Either) && at >= era);
             let is_unknown = informed <= call.committee().seats().faulty();
-            let is_child_deaf = occasion == Occasion::Start && !self.is_previous_prepared;
             (era > call.own_era && is_unknown) || (is_child_deaf && call.tally().upgraded > 0)
         });
+        // An upgrade by a restart of all leaves no switch, and a snapshot may lack votes without any upgrade.
+        let may_be_restored = lacks_switch
+            || call.census.shows_a_missed_upgrade()
+            || (is_child_deaf && call.census.shows_a_forgotten_vote(me));
         let has_seat = me != NO_SEAT;
         let has_previous = self.config.previous.is_some() && occasion != Occasion::Outdated;
         (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
@@ -298,8 +302,9 @@ impl<'a> Upgrade<'a> {
                 _ => Listened::Briefly,
             };
             // Without a switch, only a child that has failed is a reason to give the previous release up.
-            let is_untried =
-                occasion == Occasion::Start && standing.has_previous && !standing.is_called;
+            let is_untried = occasion == Occasion::Start
+                && standing.stance() == Stance::Either
+                && !standing.is_called;
             let course = match listened {
                 Listened::ToTheEnd if is_untried => Course::RunPrevious,
                 _ if is_untried => Course::Wait,

@@ -264,6 +264,23 @@ def so_it_does_beside_a_moved_witness_that_waits(scene: Scene) -> None:
     _go_back_beside_a_waiting_witness(scene, is_wiped=False, place=9)
 
 
+def the_new_release_goes_back_beside_a_witness_of_the_other(scene: Scene) -> None:
+    _decide_past_snapshots(scene)
+    scene.upgraded, scene.plain = set(range(3)), set(range(3))
+    _restore_in_vain(scene, range(3))
+
+
+def the_old_release_goes_back_beside_a_moved_witness_of_the_other(scene: Scene) -> None:
+    _decide_past_snapshots(scene)
+    for validator in SEATS:
+        scene.restart_without_flag(validator)
+    scene.get(3, "/health")
+    scene.kill(3)
+    scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(9)])
+    scene.upgraded = {3}
+    _restore_in_vain(scene, range(3))
+
+
 STORIES = [
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
@@ -279,6 +296,8 @@ STORIES = [
     the_old_release_goes_back_beside_a_witness_that_waits,
     so_it_does_beside_a_wiped_witness_that_waits,
     so_it_does_beside_a_moved_witness_that_waits,
+    the_new_release_goes_back_beside_a_witness_of_the_other,
+    the_old_release_goes_back_beside_a_moved_witness_of_the_other,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,

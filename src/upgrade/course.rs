@@ -47,7 +47,7 @@ pub struct Standing {
     pub has_previous: bool,
     /// It knows of a switch that has not lapsed.
     pub is_called: bool,
-    /// Its files may be a snapshot from before that switch, on which a quorum could replace verdicts.
+    /// Its files may be a snapshot, on which a quorum of the previous release could replace verdicts.
     pub may_be_restored: bool,
 }
 

@@ -151,19 +151,20 @@ pub async fn find_seat_beside_clients(
     }
 }
 
-/// Makes a witness of a node that cannot start yet. It writes nothing.
+/// Makes a witness of a node that cannot start yet. It writes nothing, and returns the view of its last vote.
 pub(crate) fn show_stored_lock(
     courier: &mut Courier,
     disk: Arc<dyn Disk>,
     signing: &Arc<dyn SigningDisk>,
     keys: impl FnOnce() -> Vec<Secret>,
-) {
+) -> u64 {
     let genesis = courier.succession().first().clone();
     let seat = recalled_seat(&genesis, &*disk, signing).unwrap_or(NO_SEAT);
     let mut certificates = certificates_in(&genesis, disk).unwrap_or_default();
     let record = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
     certificates.extend(record.proofs().cloned());
     courier.show_lock(&certificates, seat, keys);
+    record.voted
 }
 
 /// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.

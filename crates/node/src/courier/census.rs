@@ -6,15 +6,17 @@
 use super::{
     Courier, Sender, Testimony,
     letter::{Call, Content, Letter, Post},
+    released::NO_ERA,
 };
-use crate::{NodeError, peer::Peer, seat::show_stored_lock, stored_succession};
+use crate::{
+    NodeError, node::finalization_of, peer::Peer, seat::show_stored_lock, stored_succession,
+};
 use lattice_link::Socket;
-use lattice_protocol::{Committee, Finality, Handover, Secret, ValidatorId};
+use lattice_ordering::CertifiedBallot;
+use lattice_protocol::{Committee, Finality, Handover, PROTOCOL_VERSION, Secret, ValidatorId};
 use lattice_store::{Disk, NO_SEAT, SigningDisk, StoredSuccession};
 use std::{net::SocketAddr, sync::Arc};
 use tokio::time::Instant;
-
-const NO_ERA: u64 = u64::MAX;
 
 /// What a seat's node runs. It travels as a call's `doublings`, which a running node leaves at zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +40,11 @@ pub struct CensusAnswer {
 }
 
 /// It also learns later handovers from nodes of this release, and passes them on.
-pub struct Census(Courier);
+pub struct Census {
+    courier: Courier,
+    /// The node's signing record has no vote for a later view. `None` if it says nothing.
+    voted: Option<u64>,
+}
 
 /// Stands for a seat. Its token then needs neither the seat's era nor the answer's source.
 fn alias_of(seat: ValidatorId) -> SocketAddr {
@@ -52,39 +58,64 @@ impl Census {
         handovers: Arc<dyn Disk>,
         seed: [u8; 32],
     ) -> Result<Self, NodeError> {
-        Ok(Self(Courier::new(None, stored_succession(genesis, handovers)?, seed, Instant::now())))
+        let courier =
+            Courier::new(None, stored_succession(genesis, handovers)?, seed, Instant::now());
+        Ok(Self { courier, voted: None })
     }
 
     pub fn succession(&self) -> &StoredSuccession {
-        self.0.succession()
+        self.courier.succession()
     }
 
     /// Takes what a client has proved, and shows it to callers of either release.
     pub fn hear(&mut self, handovers: Vec<Handover>, finality: Option<Finality>) {
-        self.0.hear(Testimony { handovers, finality });
+        self.courier.hear(Testimony { handovers, finality });
     }
 
-    /// The same for what the node's own files prove. It may be the only one whose disk has not gone back.
+    /// The same for what the node's own files prove, since it may be the only one whose disk has not gone
+    /// back. From now on it hears other witnesses too.
     pub fn testify(
         &mut self,
         folder: Arc<dyn Disk>,
         signing: Arc<dyn SigningDisk>,
         keys: impl FnOnce() -> Vec<Secret>,
     ) {
-        show_stored_lock(&mut self.0, folder, &signing, keys);
+        let voted = show_stored_lock(&mut self.courier, folder, &signing, keys);
+        self.voted = (voted > 0).then_some(voted);
+        self.courier.heed_locks(true);
+    }
+
+    fn has_heard(&self, is_such: impl Fn(&CertifiedBallot) -> bool) -> bool {
+        let ending = self.succession().last().map(finalization_of);
+        self.courier.heard().chain(&ending).any(is_such)
+    }
+
+    /// Whether a quorum has signed under this release since the node's files were written.
+    pub fn shows_a_missed_upgrade(&self) -> bool {
+        let own = self.courier.own_ballot();
+        own.is_none_or(|it| it.protocol < PROTOCOL_VERSION)
+            && self.courier.heeds_locks()
+            && self.has_heard(|it| it.ballot.protocol >= PROTOCOL_VERSION)
+    }
+
+    /// Whether it has been shown a vote of that seat's which the node's signing record lacks.
+    pub fn shows_a_forgotten_vote(&self, me: ValidatorId) -> bool {
+        self.voted.is_some_and(|voted| {
+            self.has_heard(|it| it.ballot.view > voted && it.certificate.signers.contains(me))
+        })
     }
 
     /// Asks the next seat in turn.
     pub fn seek_handovers(&mut self, socket: &mut dyn Socket) -> Result<(), NodeError> {
-        self.0.settled(Instant::now())?;
-        self.0.call_the_silent(|_| true, true, Instant::now(), socket);
+        self.courier.settled(Instant::now())?;
+        self.courier.call_the_silent(|_| true, true, Instant::now(), socket);
         Ok(())
     }
 
     /// One in this release's seal, and one in the previous release's.
     pub fn questions(&self, seat: ValidatorId) -> [Vec<u8>; 2] {
         let to = Sender { peer: Peer::At(alias_of(seat)), ..Sender::unheard(seat) };
-        [self.0.post(), self.0.released_post()]
+        [self.courier.post(), self.courier.released_post()]
             .map(|post| post.write(to, NO_ERA, Content::Call(Call::default())))
     }
 
@@ -95,7 +126,7 @@ impl Census {
         own: CensusAnswer,
         socket: &mut dyn Socket,
     ) -> Option<CensusAnswer> {
-        let post = Post { me: Some(own.seat), ..self.0.post() };
+        let post = Post { me: Some(own.seat), ..self.courier.post() };
         if let Some((asker, Letter { era: NO_ERA, content: Content::Call(_), .. })) =
             post.open(datagram, source)
         {
@@ -103,12 +134,12 @@ impl Census {
             socket.reply(source, &post.write(asker, own.era, answer));
             return None;
         }
-        self.0.receive((datagram, source), Instant::now(), socket);
+        self.courier.receive((datagram, source), Instant::now(), socket);
         let (answer, sender) = self.read_answer(datagram)?;
         // That node may know no address at which its own calls are heard.
         if answer.stance == Stance::Previous {
             let to = Sender { peer: Peer::At(source), ..sender };
-            self.0.send_released_locks(to, answer.era, socket);
+            self.courier.send_released_locks(to, answer.era, socket);
         }
         Some(answer)
     }
@@ -122,18 +153,21 @@ impl Census {
             let sender_under = |post: Post| {
                 post.open(datagram, alias_of(seat)).map(|(it, _)| it).filter(|it| it.is_proven)
             };
-            let (stance, sender) = if let Some(sender) = sender_under(self.0.post()) {
+            let (stance, sender) = if let Some(sender) = sender_under(self.courier.post()) {
                 let stances = [Stance::Upgraded, Stance::Either, Stance::Waiting];
                 (stances.into_iter().find(|&it| it as u8 == call.doublings)?, sender)
             } else {
                 // A witness of this release uses the previous one's seal too, but names no era.
-                (Stance::Previous, sender_under(self.0.released_post()).filter(|_| era != NO_ERA)?)
+                (
+                    Stance::Previous,
+                    sender_under(self.courier.released_post()).filter(|_| era != NO_ERA)?,
+                )
             };
             Some((CensusAnswer { seat, stance, era }, sender))
         };
         match from {
             // A new operator of this release cannot learn its seat from the previous one.
-            NO_SEAT => self.0.seats().ids().find_map(as_answer_of),
+            NO_SEAT => self.courier.seats().ids().find_map(as_answer_of),
             seat => as_answer_of(seat),
         }
     }

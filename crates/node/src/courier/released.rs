@@ -1,10 +1,12 @@
-//! A witness for nodes whose disks have gone back to before an upgrade, old program and all.
+//! Testimony between this release and 0.5.0, in both directions (`docs/recovery.md`, rule T7).
 //!
-//! They can read nothing that this release seals. But release 0.5.0 has the same calls and locks, calls
-//! every silent seat in its hold, and stops once it is shown a vote that it has forgotten.
+//! A snapshot from before an upgrade brings back the old program, and a witness may not have upgraded
+//! yet. Neither side can read what the other seals. But release 0.5.0 has the same calls, handovers and
+//! locks, so this one speaks under the old seal too.
 
 use super::{
     Courier,
+    intake::Supplier,
     letter::{Call, Content, Letter, Post, Sender},
 };
 use crate::node::finalization_of;
@@ -14,6 +16,8 @@ use tokio::time::Instant;
 
 /// Of release 0.5.0. Earlier ones had no hold in which to hear a witness.
 const RELEASED_MESSAGES: u16 = 4;
+/// A call from here makes a node call back, with the caller's token.
+pub const NO_ERA: u64 = u64::MAX;
 
 impl Courier {
     /// Takes any bytes. While its own log goes on, such a caller is only late with its upgrade.
@@ -23,21 +27,54 @@ impl Courier {
         now: Instant,
         socket: &mut dyn Socket,
     ) {
-        let opened = self.shows_a_lock().then(|| self.released_post().open(datagram, source));
-        let Some((
-            caller,
-            Letter { era, content: Content::Call(Call { is_passed_on: false, .. }), .. },
-        )) = opened.flatten()
-        else {
-            return;
-        };
-        if !caller.is_proven {
-            // A later era makes it call again, with our token.
-            self.send_released(caller, u64::MAX, Content::Call(Call::default()), socket);
-        } else if self.budget.allows(caller.peer, now) {
-            self.budget.spend(caller.peer, 1);
-            self.send_released_locks(caller, era, socket);
+        let is_of_use = self.shows_a_lock() || self.heeds_locks();
+        let opened = is_of_use.then(|| self.released_post().open(datagram, source)).flatten();
+        // Only this release calls from there, and would take an answer for the old one's.
+        let opened = opened.filter(|(_, letter)| letter.era != NO_ERA);
+        let Some((sender, Letter { era, content, .. })) = opened else { return };
+        let is_ahead = era > self.era() && self.heeds_locks();
+        match content {
+            Content::Call(Call { is_passed_on: true, .. }) => {}
+            Content::Call(_) if is_ahead => self.ask_for_released_parts(sender, 0, socket),
+            Content::Call(_) if !sender.is_proven => self.offer_released_locks(sender, socket),
+            Content::Call(_) if self.budget.allows(sender.peer, now) => {
+                self.budget.spend(sender.peer, 1);
+                self.send_released_locks(sender, era, socket);
+            }
+            Content::Parts { parts, ends_burst } if sender.is_proven && is_ahead => {
+                let is_news = self.intake.take(Supplier { sender, era }, parts, now);
+                if let Some(doublings) = ends_burst {
+                    if is_news {
+                        self.ask_for_released_parts(sender, doublings.saturating_add(1), socket);
+                    }
+                    self.intake.check(now);
+                }
+            }
+            Content::Lock(lock) if sender.is_proven => {
+                self.take_lock((sender, era), *lock, now, socket)
+            }
+            Content::Lock(lock) if self.wants_lock(era, &lock) => {
+                self.send_released(sender, self.era(), Content::LockWanted, socket);
+            }
+            _ => {}
         }
+    }
+
+    /// A node of the old release calls back at the source, so it need not know this one's address.
+    pub(super) fn offer_released_locks(&self, to: Sender, socket: &mut dyn Socket) {
+        if self.shows_a_lock() {
+            self.send_released(to, NO_ERA, Content::Call(Call::default()), socket);
+        }
+    }
+
+    fn ask_for_released_parts(&self, to: Sender, doublings: u8, socket: &mut dyn Socket) {
+        let (era, next_part) = self.intake.wanted_of(to.peer);
+        self.send_released(
+            to,
+            era,
+            Content::Call(Call { next_part, doublings, is_passed_on: false }),
+            socket,
+        );
     }
 
     /// To a node in `era`. One that it cannot check comes last, since it then ignores the sender.

@@ -4,7 +4,7 @@ use crate::{
     leavers::Word,
     timers::{SECOND, TICK},
 };
-use lattice_link::{DATAGRAM_BYTES, Socket};
+use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
@@ -483,5 +483,41 @@ fn a_witness_shows_a_caller_of_the_last_release_the_newest_certificate_of_its_er
         let shown = answer_to(call(&challenge[20..30]));
         let as_a_lock = postcard::to_stdvec(&(3_u8, due, [0_u8; 2])).unwrap();
         assert_eq!((&shown[12..20], &shown[32..]), (&[0; 8][..], &as_a_lock[..]));
+    }
+}
+
+/// `witness` stands for a node of release 0.5.0, whose letters differ only in their seals.
+fn talk_across_releases(witness: &mut Machine, called: &mut Machine) {
+    let (now, mut tokens) = (Instant::now(), vec![vec![0; 10]]);
+    let mut reseal = |datagrams: Vec<Datagram>, [from, to]: [u16; 2]| {
+        let resealed = datagrams.into_iter().filter_map(|(_, datagram)| {
+            let seal = |version: u16, token: &[u8]| {
+                Digest::of(&[&version.to_be_bytes(), &COMMITTEE.id().0, token, &datagram[10..]]).0
+            };
+            tokens.push(datagram[20..30].to_vec());
+            let token = tokens.iter().find(|it| seal(from, it)[..8] == datagram[2..10])?;
+            Some([&datagram[..2], &seal(to, token)[..8], &datagram[10..]].concat())
+        });
+        Vec::from_iter(resealed)
+    };
+    let mut sent = witness.call(1, now);
+    while !sent.is_empty() {
+        let old = reseal(sent, [MESSAGES_VERSION, 4]);
+        let answers = old.iter().flat_map(|it| called.answers(it, witness.at, now)).collect();
+        let answers = reseal(answers, [4, MESSAGES_VERSION]);
+        sent = answers.iter().flat_map(|it| witness.answers(it, called.at, now)).collect();
+    }
+}
+
+#[test]
+fn a_witness_of_the_last_release_is_heard_with_its_lock_or_its_handovers() {
+    let mut joining = heeding();
+    talk_across_releases(&mut witness(lock(5, &VOTES)), &mut joining);
+    assert_eq!(joining.courier.take_news(), Some(lock(5, &VOTES)));
+
+    let known = succession(40, 5);
+    for (mut called, is_heeded) in [(heeding(), true), (behind(), false)] {
+        talk_across_releases(&mut mover(known.clone()), &mut called);
+        assert_eq!(called.knows(Instant::now()) == Some(all(&known)), is_heeded);
     }
 }
