@@ -50,9 +50,17 @@ impl PeersRecords {
 impl Replica {
     /// For its answers. A record that was only emptied shows no rollback.
     pub(super) fn recorded_view(&self) -> Option<u64> {
-        let before_hold = self.released_hold().map_or(u64::MAX, |it| it.progress.view);
+        let before_hold = match self.may_have_lost_a_released_hold() {
+            true => 0,
+            false => self.released_hold().map_or(u64::MAX, |it| it.progress.view),
+        };
         let is_rolled_back = self.claim == Claim::RolledBack && self.saved_voted > 0;
         (!is_rolled_back).then_some(self.saved_voted.min(before_hold))
+    }
+
+    /// Its record then covers any lost vote, so no witness can expose it.
+    fn may_have_lost_a_released_hold(&self) -> bool {
+        self.hold.run.bare_released_lock > self.progress().finalized
     }
 
     pub(super) fn drafted(&self) -> Drafted {
@@ -72,14 +80,29 @@ impl Replica {
     /// Rule T8. It has helped those that went back to notarize a rival, which outranks the witness's lock.
     pub(super) fn retire_record_if_it_has_backed_a_rival(&mut self) {
         let seats = self.committee.seats();
-        if self.claim != Claim::RolledBack
+        let PeersRecords { rolled_back, voted, .. } = &self.hold.records;
+        let can_be_a_rival = |own| {
+            let unexposable = voted.values().filter(|&&view| view == 0).count() + own;
+            rolled_back.len() + unexposable >= 2 * seats.quorum() - seats.count()
+        };
+        let claim = if self.claim != Claim::RolledBack
             && self.released_hold().is_some_and(|it| !it.shown.is_empty())
-            && self.hold.records.rolled_back.len() >= 2 * seats.quorum() - seats.count()
+            && can_be_a_rival(0)
         {
-            tracing::warn!("the previous release has voted beside disks that had gone back");
-            self.join_anew();
-            self.save_claim(Claim::RolledBack);
-        }
+            Claim::RolledBack
+        } else if self.claim == Claim::Own
+            && !self.hold.run.was_trusted
+            && self.may_have_lost_a_released_hold()
+            && !rolled_back.is_empty()
+            && can_be_a_rival(1)
+        {
+            Claim::Lost
+        } else {
+            return;
+        };
+        tracing::warn!("the previous release may have voted beside disks that had gone back");
+        self.join_anew();
+        self.save_claim(claim);
     }
 
     /// More leave no quorum anyway.
