@@ -66,6 +66,8 @@ pub struct FoundSeat {
     pub succession: StoredSuccession,
     /// Validators have told this very process that the key had yet to get its seat.
     pub(crate) is_new: bool,
+    /// The newest that a client has proved meanwhile. It may not come again.
+    pub(crate) shown: Option<Finality>,
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them for
@@ -110,8 +112,10 @@ pub async fn find_seat_beside_clients(
     let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));
     let mut next_call = Instant::now();
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
+    let mut shown = None;
     loop {
         while let Some((handovers, finality)) = shown_by_clients() {
+            shown = finality.clone().or(shown);
             courier.hear(Testimony { handovers, finality });
         }
         let now = Instant::now();
@@ -122,7 +126,7 @@ pub async fn find_seat_beside_clients(
             if is_new {
                 begin_record(signing, genesis.history(), me)?;
             }
-            return Ok(FoundSeat { succession: known.clone(), is_new });
+            return Ok(FoundSeat { succession: known.clone(), is_new, shown });
         }
         if let Some(seat) = newcomer.awaited_in().filter(|&seat| newcomer.ready_for != Some(seat)) {
             prepare_for(seat, genesis, &*disk, &signing)?;

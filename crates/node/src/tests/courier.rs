@@ -384,7 +384,7 @@ fn heeding() -> Machine {
 
 fn is_taken(mut joining: Machine, lock: CertifiedBallot) -> bool {
     talk((&mut witness(lock.clone()), 1, &mut joining), NONE_LOST, Instant::now());
-    joining.courier.take_news() == Some(lock)
+    joining.courier.take_news(0) == Some(lock)
 }
 
 #[test]
@@ -513,11 +513,25 @@ fn talk_across_releases(witness: &mut Machine, called: &mut Machine) {
 fn a_witness_of_the_last_release_is_heard_with_its_lock_or_its_handovers() {
     let mut joining = heeding();
     talk_across_releases(&mut witness(lock(5, &VOTES)), &mut joining);
-    assert_eq!(joining.courier.take_news(), Some(lock(5, &VOTES)));
+    assert_eq!(joining.courier.take_news(0), Some(lock(5, &VOTES)));
 
     let known = succession(40, 5);
     for (mut called, is_heeded) in [(heeding(), true), (behind(), false)] {
         talk_across_releases(&mut mover(known.clone()), &mut called);
         assert_eq!(called.knows(Instant::now()) == Some(all(&known)), is_heeded);
     }
+}
+
+/// Strangers share their checks, and a witness at an unknown address is one of them.
+#[test]
+#[should_panic(expected = "it is not heard")]
+fn known_issue_a_flood_from_many_hosts_keeps_no_witness_out() {
+    let (mut joining, now) = (heeding(), Instant::now());
+    for nth in 1..=200 {
+        let mut forger = witness(lock(9, &[(0, 3), (2, 3), (3, 3)]));
+        forger.at = abroad(nth);
+        talk((&mut forger, 1, &mut joining), NONE_LOST, now);
+    }
+    talk((&mut witness(lock(5, &VOTES)), 1, &mut joining), NONE_LOST, now);
+    assert!(joining.courier.take_news(0).is_some(), "it is not heard");
 }

@@ -4,7 +4,7 @@
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
 use lattice_link::{DATAGRAM_BYTES, Socket};
-use lattice_node::{Handle, NodeError, Setup, Tap, begin_log};
+use lattice_node::{FoundSeat, Handle, NodeError, Setup, Tap, begin_log};
 use lattice_planner::Planner;
 use lattice_protocol::{
     Block, Committee, Digest, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
@@ -108,6 +108,8 @@ pub struct Machine {
     pub signing: Arc<MemorySigningDisk>,
     /// The datagrams that waited when it last read one.
     pub unread: Arc<Mutex<usize>>,
+    /// For its next start.
+    pub found: Option<FoundSeat>,
     process: Option<(Handle, JoinHandle<NodeError>)>,
 }
 
@@ -146,7 +148,7 @@ impl Cluster {
         Self { committee: committee.into(), machines, letters_to, delay, wires, starts: 0, slot: 0 }
     }
 
-    fn plug_in(&self, node: usize) -> Wired {
+    pub fn plug_in(&self, node: usize) -> impl Socket + use<> {
         let (wire, incoming) = mpsc::unbounded_channel();
         let addresses = Vec::from_iter((0..=self.machines.len() as ValidatorId).map(first_address));
         let own = resolved(self.machines[node].address.as_ref().unwrap_or(&addresses[node]));
@@ -216,7 +218,7 @@ impl Cluster {
                 .clone()
                 .unwrap_or(Secret::test_validator(0, node as ValidatorId)),
             keyring: Some(Box::new(machine.spare_keys.clone())),
-            found: None,
+            found: machine.found.take(),
             disk: machine.disk.clone(),
             signing: machine.signing.clone(),
             socket,

@@ -828,3 +828,38 @@ async fn a_new_operator_whose_move_was_lost_is_found_where_the_genesis_file_says
         cluster.assert_grows(&[0, 1, 3]).await;
     }
 }
+
+/// The client gives its proof once, and no validator is up.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof() {
+    let mut cluster = Cluster::with_spare_keys(|| None);
+    cluster.produce(1).await;
+    cluster.rotate_all(0).await;
+    let finality = cluster.node(0).settled().finality.clone().unwrap();
+    let mut proof = Some((crate::cluster::handovers(cluster.node(0), 1), Some(finality.clone())));
+    assert_eq!(era_of(finality.header.view), 1);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let (mut machine, secret) = (Machine::default(), newcomer(3));
+    let found = lattice_node::find_seat_beside_clients(
+        &cluster.committee,
+        &secret,
+        machine.disk.clone(),
+        machine.signing.clone(),
+        &mut cluster.plug_in(3),
+        || proof.take(),
+        [0; 32],
+    )
+    .await;
+    (machine.newcomer, machine.found) = (Some(secret), Some(found.unwrap()));
+    cluster.machines[3] = machine;
+    cluster.start(3, None);
+    pass(20).await;
+    let journal =
+        lattice_store::Journaled::read(&*cluster.machines[3].disk, cluster.committee.id());
+    assert_eq!(
+        lattice_node::Node::era_reached(&journal.unwrap().unwrap()),
+        1,
+        "it has dropped the finalization"
+    );
+}
