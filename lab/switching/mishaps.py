@@ -191,7 +191,7 @@ def _switch_past_snapshots(scene: Scene, restored: range) -> None:
     scene.await_switch(*SEATS)
 
 
-def _restore_in_vain(scene: Scene, restored: range) -> None:
+def restore_in_vain(scene: Scene, restored: range) -> None:
     for validator in restored:
         scene.kill(validator)
     for validator in restored:
@@ -208,7 +208,7 @@ def a_quorum_goes_back_to_snapshots_beside_a_witness_that_has_moved(scene: Scene
     _switch_past_snapshots(scene, range(3))
     scene.kill(3)
     scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(9)])
-    _restore_in_vain(scene, range(3))
+    restore_in_vain(scene, range(3))
 
 
 def _follow_node_0(scene: Scene) -> None:
@@ -220,10 +220,10 @@ def _follow_node_0(scene: Scene) -> None:
 def all_go_back_to_snapshots_beside_a_follower(scene: Scene) -> None:
     _switch_past_snapshots(scene, SEATS)
     _follow_node_0(scene)
-    _restore_in_vain(scene, SEATS)
+    restore_in_vain(scene, SEATS)
 
 
-def _decide_past_snapshots(scene: Scene) -> None:
+def decide_past_snapshots(scene: Scene) -> None:
     for validator in SEATS:
         scene.kill(validator)
     for validator in SEATS:
@@ -233,14 +233,14 @@ def _decide_past_snapshots(scene: Scene) -> None:
 
 
 def so_they_do_while_its_upstream_waits_without_the_flag(scene: Scene) -> None:
-    _decide_past_snapshots(scene)
+    decide_past_snapshots(scene)
     scene.upgraded, scene.plain = set(SEATS), {0}
     _follow_node_0(scene)
-    _restore_in_vain(scene, SEATS)
+    restore_in_vain(scene, SEATS)
 
 
 def _go_back_beside_a_waiting_witness(scene: Scene, *, is_wiped: bool, place: int = 3) -> None:
-    _decide_past_snapshots(scene)
+    decide_past_snapshots(scene)
     scene.get(3, verdict_path(scene.decide(next(scene.numbers)).verdict))
     scene.kill(3)
     if is_wiped:
@@ -248,7 +248,7 @@ def _go_back_beside_a_waiting_witness(scene: Scene, *, is_wiped: bool, place: in
     scene.upgraded, scene.plain = {3}, {3}
     scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(place)])
     scene.await_line(3, LEAVES_ITS_FILES)
-    _restore_in_vain(scene, range(3))
+    restore_in_vain(scene, range(3))
     demand(not scene.has_taken_files(3), "the witness can no longer go back")
 
 
@@ -265,20 +265,20 @@ def so_it_does_beside_a_moved_witness_that_waits(scene: Scene) -> None:
 
 
 def the_new_release_goes_back_beside_a_witness_of_the_other(scene: Scene) -> None:
-    _decide_past_snapshots(scene)
+    decide_past_snapshots(scene)
     scene.upgraded, scene.plain = set(range(3)), set(range(3))
-    _restore_in_vain(scene, range(3))
+    restore_in_vain(scene, range(3))
 
 
 def the_old_release_goes_back_beside_a_moved_witness_of_the_other(scene: Scene) -> None:
-    _decide_past_snapshots(scene)
+    decide_past_snapshots(scene)
     for validator in SEATS:
         scene.restart_without_flag(validator)
     scene.get(3, "/health")
     scene.kill(3)
     scene.spawn(3, [*scene.node_command(3), "--listen", scene.address(9)])
     scene.upgraded = {3}
-    _restore_in_vain(scene, range(3))
+    restore_in_vain(scene, range(3))
 
 
 STORIES = [

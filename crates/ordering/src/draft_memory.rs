@@ -30,6 +30,8 @@ pub struct DraftMemory {
     newest: Option<CertifiedBallot>,
     /// The latest after which the log stood still, or this node stopped. Any may end a lost history.
     stalled: Vec<CertifiedBallot>,
+    /// The view of a lock that release 0.5.0 left, if the folder has lost its batch, and so any hold's notes.
+    pub(crate) bare_released_lock: u64,
 }
 
 impl DraftMemory {

@@ -60,7 +60,7 @@ impl Replica {
 
     /// Its record then covers any lost vote, so no witness can expose it.
     fn may_have_lost_a_released_hold(&self) -> bool {
-        self.hold.run.bare_released_lock > self.progress().finalized
+        self.record.drafts.bare_released_lock > self.progress().finalized
     }
 
     pub(super) fn drafted(&self) -> Drafted {
