@@ -19,3 +19,5 @@ reset already, a new file from the source gives them all that it has.
 **Tests.** `a_file_that_its_own_folder_has_overtaken…` and `nor_does_it_if_all_others_have_reset_for_it` play both stories to served verdicts. Both failed without the fix.
 
 **Cost.** Such a file must be made again. If only the source has gone on, its operator moves the folder aside by hand.
+
+The tester's script still fails as it is, since it keeps the refused file. It passes in both its forms once it makes a new one, as the refusal says.

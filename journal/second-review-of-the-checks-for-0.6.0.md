@@ -93,3 +93,6 @@ The reviewer has not read these changes. No restored check failed.
 | 8 | Just `short` or `bad`, and the benched must differ without it |
 | 9 | `former_keys.rs` gives the route a ledger that holds the objection, and a handover that has replaced its key. It builds that state directly, and not by an upgrade |
 | 10 | Each must give the advice, or say that too few are up |
+
+Those that use the wall clock were repeated at a load average of over 200 on 32 cores, and never failed: row 2 twelve times, row 3 thirty, and row 5 eight.
+The check `followers` and the three rolling upgrades ran once.
