@@ -135,7 +135,25 @@ impl Ledger {
         let is_enough = |backers: &Vec<_>| backers.len() >= needed;
         let drawn = Some(open.staked_backers(rules)).filter(is_enough);
         let is_cheap = open.polled_us.is_some() || open.dispute().is_some();
-        drawn.or_else(|| is_cheap.then(anywhere).filter(is_enough))
+        let is_worth_it = |backers: &Vec<_>| {
+            (is_cheap && is_enough(backers))
+                || (!backers.is_empty() && self.may_dispute_any_vouch(rules, open))
+        };
+        drawn.or_else(|| Some(anywhere()).filter(is_worth_it))
+    }
+
+    /// N3. The block is clearly bad, and the lanes have nothing more urgent. So such disputes come one
+    /// at a time, and each benches a liar.
+    fn may_dispute_any_vouch(&self, rules: &Rules, open: &OpenBlock) -> bool {
+        let is_calm = |it: &OpenBlock| {
+            it.dispute().is_none()
+                && (it.class != Some(Class::Bad) || it.backers.is_empty())
+                && self.now_us < it.logged_us + PATIENCE_US
+        };
+        let has_found_it_bad = |vote: Vote| vote.is_against() && vote != Vote::Unable;
+        self.blocks.iter().all(is_calm)
+            && !self.predates_bands(open)
+            && margins::has_margin(rules, open, margins::rejecting_margin(rules), has_found_it_bad)
     }
 
     fn take_up_objections(

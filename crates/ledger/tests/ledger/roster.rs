@@ -154,16 +154,3 @@ fn a_smaller_set_raises_the_alarm_and_keeps_those_without_stake_on_the_bench() {
     );
     assert_eq!(liars.map(|liar| net.benched(liar)), [Some(BenchCause::Backer); 2]);
 }
-
-/// Slashing them would let any one liar make everyone run a block.
-#[test]
-#[should_panic(expected = "they kept their stakes")]
-fn known_issue_vouchers_who_are_too_few_to_back_a_bad_block_are_slashed() {
-    let mut net = Net::new(30, 3, 8);
-    let block = net.submit();
-    let liars = net.order(block)[..2].to_vec();
-    net.report_all(&liars, block, valid(400));
-    net.read_all(&net.silent(block), block, overrun());
-    assert!(liars.iter().all(|&id| net.ledger.work(id).refuted == 1));
-    assert!(liars.iter().all(|&id| net.ledger.validator(id).slashes > 0), "they kept their stakes");
-}
