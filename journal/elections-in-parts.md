@@ -22,3 +22,12 @@ It has `3 + a + b` seats, and up to `min(a, 2) + min(b, 2)` liars. That is over 
 
 I wrote a test that a change of the first election must not pass after one of the second, and meant to have clerks withhold their approvals meanwhile. That would have cost up to ten minutes and gained nothing.
 Liars can always complete the first election in its own time. Its leaver's keys are then spent, and the second election makes just the set that the late change would have made. `a_change_that_passes_after_the_next_election…` plays both orders to the same set.
+
+## One handover for a whole election: tried, and not kept
+
+I lifted G8's and G11's limits, and replaced three of six real validators in one motion. The log went on, also with two of those who stayed dead.
+
+Then I let the three leavers and one stayer end the era while the others were down, killed those four, and started the others. Five of the six new validators ran, and none had anything past height 7. The log stood still, and all that had become final since was on machines that were gone.
+With two seats replaced, the same story lost nothing, since a second stayer had signed.
+
+So the limit is what lets the history outlast the leavers and one fault. Those who lose an election can be expected to switch off, and a lost verdict is worse than a set with too many liars. Safety would need a quorum of the new set to sign the old era's last batch as well. That is a second certificate in the log, and a motion's 16 changes would still not hold a large election. I did not build it.

@@ -154,3 +154,35 @@ fn a_smaller_set_raises_the_alarm_and_keeps_those_without_stake_on_the_bench() {
     );
     assert_eq!(liars.map(|liar| net.benched(liar)), [Some(BenchCause::Backer); 2]);
 }
+
+/// How many are slashed if the backers claim 1 s, and all others answer so.
+fn slashed_after(answer: impl Fn(ValidatorId, BlockRef) -> [Entry; 2]) -> usize {
+    let mut net = Net::new(30, 3, 8);
+    let block = net.submit();
+    net.report_all(&net.backers(block), block, valid(1000));
+    let answers = Vec::from_iter(net.silent(block).into_iter().map(|by| answer(by, block)));
+    let mut verdicts = net.log(&Vec::from_iter(answers.iter().map(|it| it[0]))).verdicts;
+    verdicts.extend(net.log(&Vec::from_iter(answers.iter().map(|it| it[1]))).verdicts);
+    let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(60));
+    assert_eq!(verdict.decision, Decision::Reject);
+    verdict.slashed.len()
+}
+
+/// No lane overruns, so none objects. Up to 2 s, P1 forbids the slash anyway.
+#[test]
+#[should_panic(expected = "they kept their stakes")]
+fn known_issue_the_backers_of_a_block_of_about_two_seconds_are_slashed() {
+    let slashed = |read, ms| {
+        let report = reading(Finding::Unfinished, ms);
+        slashed_after(|by, block| [self::read(by, block, read), guarded(by, block, report)])
+    };
+    assert_eq!(slashed(overrun(), 3000), 3);
+    assert_eq!(slashed(valid(2001), 2001), 3, "they kept their stakes");
+}
+
+/// Lanes pass as they would without the data, which honest backers may have had.
+#[test]
+#[should_panic(expected = "they kept their stakes")]
+fn known_issue_so_are_those_of_a_block_that_hangs_the_executor() {
+    assert_eq!(slashed_after(|by, block| [unable(by, block); 2]), 3, "they kept their stakes");
+}
