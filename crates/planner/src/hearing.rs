@@ -2,7 +2,7 @@
 //!
 //! A bad block is disputed only if it has backers when it gets its class (N3). Honest votes can come
 //! before a lying backer's, and a block whose batch is lost gets a new order, in which its backers are
-//! no longer at the front. Those count only once a quorum has voted.
+//! no longer at the front. Outside the calm, those count only once a quorum has voted.
 
 use crate::{margins::Goal, settings::Settings};
 use lattice_ledger::{Ledger, OpenBlock, Vote, Wait, helps_refuse, rejecting_margin};
