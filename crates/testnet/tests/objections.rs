@@ -89,7 +89,7 @@ fn known_issue_so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow(
     let mut scenario = cut_short("silent-objectors", 60);
     let height_interval = Some(Duration::from_secs(2));
     let slow =
-        right_within(360.0, scenario.clone(), Timing { height_interval, ..Timing::default() });
+        right_within(250.0, scenario.clone(), Timing { height_interval, ..Timing::default() });
     scenario.traffic.work = Duration::from_secs(2);
     let long = right_within(600.0, scenario, Timing::default());
     assert!(slow.promises_held && long.promises_held, "disputed blocks missed their minute");

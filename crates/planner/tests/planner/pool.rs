@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{Class, OWN_PLACES};
+use lattice_ledger::{Class, OWN_PLACES, max_entries};
 use lattice_planner::{Pool, Selection};
 use lattice_protocol::*;
 use std::time::Duration;
@@ -165,4 +165,21 @@ fn liars_readings_take_no_place_from_the_reports_that_a_dispute_needs() {
     honest.iter().for_each(|&by| pool.add(by, vec![guarded(by, block, valid(400))]));
     let entries = select(&mut pool, &net, honest.len()).entries;
     assert_eq!(entries.iter().filter(|it| matches!(it, Entry::Report(_))).count(), honest.len());
+}
+
+#[test]
+fn a_full_log_takes_a_younger_disputes_reports_before_readings_that_no_band_needs() {
+    let (mut pool, mut net) = (Pool::default(), Planned::new(600, 1, 2));
+    let (older, ..) = net.act(Net::objected);
+    while net.net.open(older).dispute().is_none() {
+        net.read(&net.net.silent(older)[..1], older, valid(400));
+    }
+    let (younger, ..) = net.act(|net| net.disputed(Class::Short));
+    net.log(vec![net.net.hello(0, PROBE_NS); max_entries(net.net.ledger.rules())]);
+    for by in 0..600 {
+        pool.add(by, vec![read(by, older, valid(400)), guarded(by, younger, valid(400))]);
+    }
+    let entries = select(&mut pool, &net, 550).entries;
+    assert_eq!(net.net.log(&entries).accepted.len(), 1);
+    assert!(net.net.open(older).band.is_some());
 }
