@@ -69,7 +69,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md), [sets-between-two-sets](sets-between-two-sets.md) |
 | Seats change hands no faster than the history does | [pace-of-seats](pace-of-seats.md), [leavers](leavers.md) |
 | Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md), [one-rule-for-the-release](one-rule-for-the-release.md) |
-| One function shares out a block's minute, and no load denies an objector its dispute | [owner-of-the-minute](owner-of-the-minute.md), [objecting-third](objecting-third.md), [sudden-flood](sudden-flood.md), [leaders-in-turns](leaders-in-turns.md) |
+| One function shares out a block's minute, and no load denies an objector its dispute | [owner-of-the-minute](owner-of-the-minute.md), [objecting-third](objecting-third.md), [sudden-flood](sudden-flood.md), [good-disputes-overtaken](good-disputes-overtaken.md), [rows-that-stay-late](rows-that-stay-late.md), [leaders-in-turns](leaders-in-turns.md) |
 | Each operator's work is counted under the proof | [provable-work](provable-work.md) |
 | A shard's figures are computed when they are asked for | [shard-pages](shard-pages.md) |
 | Followers serve the public, and event ids mean the same on every node | [followers](followers.md), [event-ids](event-ids.md), [http-limits](http-limits.md) |

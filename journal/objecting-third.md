@@ -89,7 +89,10 @@ Seeds 34 to 36 take 205, 195 and 198 s, with all 299 objectors slashed, no good 
 | Hold new blocks at the door | Their wait there counts, and the slowest lanes already run little else |
 | Let slow lanes sign without a run | A dispute would then add nothing to the sample, and the brief has every validator run the block |
 
-**Cost.** `silent-objectors` is late again: 205 s where it was 26 s, 302 s on heights of 2 s, and 533 s with blocks of 0.8 s. The attack costs each of the third a tenth of its stake, and an hour on the bench.
+**Cost.** `silent-objectors` is late again: 205 s where it was 26 s, [207 s](readings-in-a-full-log.md) on heights of 2 s, and 533 s with blocks of 0.8 s. The attack costs each of the third a tenth of its stake, and an hour on the bench.
 
 **Tests.** `each_of_a_third_that_objects_at_one_moment_gets_its_dispute` and the one after it. The scenario's two tests are expected to fail again, and first assert
 right verdicts, every slash and a bound on the wait.
+
+Disputes go by their blocks' ages again, which [had been undone](backers-far-down.md#undone). Seeds 6000 to 6007 of `objectors-2000` take 48.5 to 57.4 s.
+Without that order and the other mends of the planner, the first four took 48.9 to 56.7 s, so those show no clear gain.
