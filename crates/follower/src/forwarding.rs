@@ -12,7 +12,7 @@ use crate::{
     upstream::{Failure, Upstream, json},
 };
 use axum::{extract::FromRequestParts, http::request::Parts};
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_api::{
     Source,
     wire::{ErrorBody, ErrorCode},
@@ -21,6 +21,7 @@ use rand::seq::SliceRandom;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -111,18 +112,30 @@ impl<'a> Route<'a> {
     }
 
     /// Each upstream's answer, but for dead ends. Once one has spoken, another that has stopped is
-    /// taken for silent.
+    /// taken for silent. Beside an answer that `is_enough`, the other has [`HEARD_WITHIN`] in any case:
+    /// a validator that hears its peers but cannot reach them stays current, and holds each request.
     pub async fn ask<T: DeserializeOwned + Send + 'static>(
         &self,
         place: Option<Place>,
         request: impl Fn(&Upstream) -> RequestBuilder,
+        is_enough: impl Fn(&T) -> bool,
     ) -> Result<Vec<Result<T, Failure>>, ErrorBody> {
-        let one_has_spoken = AtomicBool::new(false);
-        let answers = Vec::from_iter(self.upstreams.iter().map(|upstream| {
+        let (asked_at, one_has_spoken) = (Instant::now(), AtomicBool::new(false));
+        let (mut awaited, mut heard) = (FuturesUnordered::new(), BTreeMap::new());
+        for (rank, upstream) in self.upstreams.iter().enumerate() {
             let request = request(upstream).header(VIA, &self.via);
-            hear(upstream, request, place.clone(), &one_has_spoken)
-        }));
-        let mut answers = join_all(answers).await;
+            let answer = hear(upstream, request, place.clone(), &one_has_spoken);
+            awaited.push(answer.map(move |answer| (rank, answer)));
+        }
+        while !awaited.is_empty() {
+            if let Ok(Some((rank, answer))) = timeout(POLLS_APART, awaited.next()).await {
+                heard.insert(rank, answer);
+            } else if asked_at.elapsed() > HEARD_WITHIN && heard.values().flatten().any(&is_enough)
+            {
+                break;
+            }
+        }
+        let mut answers = Vec::from_iter(heard.into_values());
         answers
             .retain(|it| !matches!(it, Err(Failure::Refused(it)) if it.code == ErrorCode::DeadEnd));
         if answers.is_empty() { Err(no_way(self.dead_end)) } else { Ok(answers) }

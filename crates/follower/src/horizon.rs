@@ -59,7 +59,8 @@ pub fn reach(follower: &Arc<Follower>, among: Among) -> Outcome {
 
 async fn ask(follower: &Follower, among: Among) -> Result<(), ErrorBody> {
     let route = Route::choose(follower, &Via::default(), among)?;
-    let claims = route.ask::<Claim>(None, |upstream| upstream.get("/v1/status?current=true"));
+    let is_proved = |claim: &Claim| claim.height <= follower.held().header().height;
+    let claims = route.ask(None, |upstream| upstream.get("/v1/status?current=true"), is_proved);
     let claims = Vec::from_iter(claims.await?.into_iter().flatten().map(|claim| claim.height));
     _ = timeout(CLAIM_PATIENCE, follower.reach(claims.iter().copied().max().unwrap_or(0))).await;
     // A liar may name a height that no one has.

@@ -103,7 +103,9 @@ async fn submit(
 ) -> Result<Word, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
     let place = follower.places.take(client, errand)?;
-    agreed(&route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body)).await?)
+    agreed(
+        &route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body), |_| false).await?,
+    )
 }
 
 fn entry<T>(
@@ -180,7 +182,8 @@ async fn get_progress(
     let path = format!("/v1/blocks/{shard}/{slot}?current=true");
     let route = Route::choose(&follower, &via, Among::Any)?;
     let place = follower.places.take(client, Errand::Unsigned)?;
-    let answers = route.ask::<Progress>(Some(place), |upstream| upstream.get(&path)).await?;
+    let answers =
+        route.ask::<Progress>(Some(place), |upstream| upstream.get(&path), |_| true).await?;
     let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(unanswered);
     // A verdict is on its way here, and is not served before it is checked.
     let account = answers.into_iter().flatten().next().filter(|it| it.step != Step::Final);

@@ -12,7 +12,7 @@ use axum::{
 use lattice_api::{
     client::Client,
     following::{Stretch, Testimony, UpstreamState},
-    wire::{ErrorCode, Outcome, Receipt},
+    wire::{ErrorCode, Outcome, Receipt, Status},
 };
 use lattice_follower::Follower;
 use lattice_protocol::{Block, Committee, Decision, Digest, Report, Signed, Succession, Verdict};
@@ -98,6 +98,8 @@ pub struct Conduct {
     pub refuses: Option<ErrorCode>,
     /// Its blocks get no answer.
     pub holds_shard: Option<u16>,
+    /// It holds each request for a status this long, and then names this height, or none.
+    pub claims: Option<(Duration, Option<u64>)>,
     /// How many requests for a status have come.
     pub statuses: usize,
     /// Likewise for the history.
@@ -156,7 +158,9 @@ impl Validator {
         let misbehave = move |request: Request, next: Next| {
             let Conduct { lie, hangs, serves_only_history, refuses_history, .. } = *for_all.lock();
             let is_history = request.uri().path() == "/v1/history";
-            for_all.lock().statuses += usize::from(request.uri().path() == "/v1/status");
+            let is_status = request.uri().path() == "/v1/status";
+            for_all.lock().statuses += usize::from(is_status);
+            let claims = for_all.lock().claims.filter(|_| is_status);
             for_all.lock().polls += usize::from(is_history);
             let delayed = for_all.lock().delayed.clone().filter(|_| is_history);
             let lie = lie.filter(|_| is_history);
@@ -166,6 +170,11 @@ impl Validator {
                 }
                 if let Some(code) = refuses_history.filter(|_| is_history) {
                     return code.because("it says so").into_response();
+                }
+                if let Some((time, height)) = claims {
+                    sleep(time).await;
+                    let status = height.map(|height| Json(Status { height, ..Status::default() }));
+                    return status.ok_or(ErrorCode::CatchingUp.because("unsure")).into_response();
                 }
                 if let Some(url) = delayed {
                     let http = reqwest::Client::builder().no_proxy().build().unwrap();

@@ -14,6 +14,7 @@ use lattice_api::{
 use lattice_protocol::{
     Change, Decision, Extension, SNAPSHOT_HEIGHTS, Secret, StakeProof, Verdict,
 };
+use std::time::Duration;
 
 fn page(stretch: &mut Stretch) -> &mut Vec<Verdict> {
     &mut stretch.page.as_mut().unwrap().verdicts
@@ -220,4 +221,32 @@ async fn behind_a_proxy_the_polls_get_past_a_laggard_and_the_proofs_reach_it() {
         .await;
     }
     until(|| !behind.conduct.lock().testimonies.is_empty()).await;
+}
+
+/// A follower's error, if its two upstreams take so many seconds to name these heights.
+async fn beside_claims(claims: [(u64, Option<u64>); 2], path: &'static str) -> Option<ErrorCode> {
+    let first = Validator::with(&genesis(), &[]).await;
+    let second = Validator::of(&first).await;
+    let follower = Running::behind(&[&first.url, &second.url]).await;
+    let are_current = || [0, 1].map(|it| follower.state(it)) == [Current; 2];
+    first.run_until(|| follower.is_ready_with(0) && are_current()).await;
+    for (upstream, (seconds, height)) in [&first, &second].into_iter().zip(claims) {
+        upstream.conduct.lock().claims = Some((Duration::from_secs(seconds), height));
+    }
+    let client = follower.client.clone();
+    let answer = tokio::spawn(async move { client.read::<Status>(path).await });
+    first.run_until(|| answer.is_finished()).await;
+    answer.await.unwrap().err().map(|error| error.code().unwrap())
+}
+
+#[tokio::test]
+async fn a_verdict_is_denied_beside_an_upstream_that_hears_its_peers_but_cannot_ask_them() {
+    let said = beside_claims([(0, Some(1)), (5, None)], "/v1/verdicts/0/1").await;
+    assert_eq!(said, Some(ErrorCode::NotFinal));
+}
+
+#[tokio::test]
+async fn a_height_that_no_one_has_does_not_cut_off_a_slow_upstream() {
+    let claims = [(0, Some(u64::MAX)), (3, Some(1))];
+    assert_eq!(beside_claims(claims, "/v1/status?current=true").await, None);
 }
