@@ -147,7 +147,7 @@ impl Remote {
         request: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let client = Client::new(self.node.as_str());
+        let client = Client::new(self.node.as_str()).hedging();
         let outcome = runtime.block_on(request(&client));
         // Dropping it would wait for a look-up of the node's name, which can hang.
         runtime.shutdown_background();

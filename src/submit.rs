@@ -15,7 +15,9 @@ use lattice_protocol::{
 };
 use lattice_testnet::{scenario::parse_period, tell};
 use serde::Serialize;
-use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    cell::Cell, collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration,
+};
 use tokio::time::Instant;
 
 const NOT_READY: &str = "the block is not logged, since the node is not ready";
@@ -53,9 +55,12 @@ pub struct Args {
     /// Return once the block is in the log, without its verdict
     #[arg(long)]
     no_wait: bool,
-    /// How long to keep trying, once the block is made, even if the node restarts
+    /// How long to keep trying in all, even if the node restarts; making the block does not count
     #[arg(long, value_name = "TIME", default_value = "90s", value_parser = parse_period)]
     timeout: Duration,
+    /// How much of it has gone.
+    #[arg(skip)]
+    waited: Cell<Duration>,
     /// The network's genesis file
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
     genesis: PathBuf,
@@ -235,9 +240,12 @@ impl Args {
         late: &str,
         request: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.remote.ask(async |client| {
-            by_deadline(client, (Instant::now() + self.timeout, late), request(client)).await
-        })
+        let began = Instant::now();
+        let limit = (began + self.timeout.saturating_sub(self.waited.get()), late);
+        let outcome =
+            self.remote.ask(async |client| by_deadline(client, limit, request(client)).await);
+        self.waited.update(|waited| waited + began.elapsed());
+        outcome
     }
 
     fn why_not(&self, succession: &Succession, secret: &Secret) -> String {

@@ -1,6 +1,7 @@
 //! The Rust client of a node's HTTP API.
 
 use crate::{
+    hedging,
     limits::HEAD_BYTES,
     position::{HISTORY_HEADER, UNNAMED},
     wire::{
@@ -146,6 +147,7 @@ pub struct Client {
     furthest: Arc<Mutex<HashMap<HeaderValue, u64>>>,
     height: Floor,
     era: Floor,
+    hedges: bool,
 }
 
 impl std::fmt::Debug for Client {
@@ -176,12 +178,22 @@ impl Client {
             height,
             era,
             furthest,
+            hedges: false,
         }
+    }
+
+    /// Sends an overdue request a second time, so that a proxy can get past a node that hangs.
+    pub fn hedging(self) -> Self {
+        Self { hedges: true, ..self }
     }
 
     /// A client of another node that shares this one's pool, and can go on from its pages.
     pub fn at(&self, url: &str) -> Self {
-        Self { furthest: self.furthest.clone(), ..Self::with(self.http.clone(), url) }
+        Self {
+            furthest: self.furthest.clone(),
+            hedges: self.hedges,
+            ..Self::with(self.http.clone(), url)
+        }
     }
 
     /// Without any login.
@@ -191,21 +203,21 @@ impl Client {
 
     /// Returns once the answer is final, or as pending after a few seconds.
     pub async fn submit_block(&self, block: &Signed<Block>) -> Result<Receipt, ClientError> {
-        json(self.post("/v1/blocks").json(block)).await
+        self.json(self.post("/v1/blocks").json(block)).await
     }
 
     /// Returns once the answer is final, or as pending after a few seconds.
     pub async fn submit_report(&self, report: &Signed<Report>) -> Result<Receipt, ClientError> {
-        json(self.post("/v1/reports").json(report)).await
+        self.json(self.post("/v1/reports").json(report)).await
     }
 
     /// Returns once the answer is final, or as pending after a few seconds.
     pub async fn petition(&self, petition: &Petition) -> Result<PetitionReceipt, ClientError> {
         match petition {
-            Petition::Motion(signed) => json(self.post("/v1/motions").json(signed)).await,
-            Petition::Approval(signed) => json(self.post("/v1/approvals").json(signed)).await,
-            Petition::Arrival(signed) => json(self.post("/v1/arrivals").json(signed)).await,
-            Petition::Proposal(signed) => json(self.post("/v1/proposals").json(signed)).await,
+            Petition::Motion(signed) => self.json(self.post("/v1/motions").json(signed)).await,
+            Petition::Approval(signed) => self.json(self.post("/v1/approvals").json(signed)).await,
+            Petition::Arrival(signed) => self.json(self.post("/v1/arrivals").json(signed)).await,
+            Petition::Proposal(signed) => self.json(self.post("/v1/proposals").json(signed)).await,
             Petition::Custody(_) => {
                 Err(ErrorCode::BadRequest.because("only a node says what it holds").into())
             }
@@ -216,7 +228,7 @@ impl Client {
     /// place of an answer that is older.
     pub async fn motions(&self) -> Result<MotionPage, ClientError> {
         let fetch =
-            |from: usize| json::<MotionPage>(self.get("/v1/motions").query(&[("from", from)]));
+            |from: usize| self.json::<MotionPage>(self.get("/v1/motions").query(&[("from", from)]));
         let mut all = fetch(0).await?;
         self.height.raise(all.height);
         self.era.raise(all.era);
@@ -336,66 +348,66 @@ impl Client {
 
     /// Reports counted after `height`, as far as the node remembers.
     pub async fn reports(&self, height: u64) -> Result<ReportPage, ClientError> {
-        json(self.get("/v1/reports").query(&[("after", height)])).await
+        self.json(self.get("/v1/reports").query(&[("after", height)])).await
     }
 
     pub async fn open_blocks(&self) -> Result<OpenBlockList, ClientError> {
-        json(self.get("/v1/blocks")).await
+        self.json(self.get("/v1/blocks")).await
     }
 
     pub async fn validators(&self) -> Result<ValidatorList, ClientError> {
-        json(self.get("/v1/validators")).await
+        self.json(self.get("/v1/validators")).await
     }
 
     pub async fn validator(&self, validator: ValidatorId) -> Result<ValidatorDetail, ClientError> {
         let detail: ValidatorDetail =
-            json(self.get(&format!("/v1/validators/{validator}"))).await?;
+            self.json(self.get(&format!("/v1/validators/{validator}"))).await?;
         detail.height.map(|height| self.height.check("height", height)).transpose()?;
         Ok(detail)
     }
 
     pub async fn progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
-        json(self.get(&format!("/v1/blocks/{shard}/{slot}"))).await
+        self.json(self.get(&format!("/v1/blocks/{shard}/{slot}"))).await
     }
 
     /// Given once the node has all that was final anywhere when it was asked.
     pub async fn current_progress(&self, shard: u16, slot: u32) -> Result<Progress, ClientError> {
-        json(self.get(&format!("/v1/blocks/{shard}/{slot}?current=true"))).await
+        self.json(self.get(&format!("/v1/blocks/{shard}/{slot}?current=true"))).await
     }
 
     /// Ranked by wait.
     pub async fn shards(&self) -> Result<ShardList, ClientError> {
-        json(self.get("/v1/shards")).await
+        self.json(self.get("/v1/shards")).await
     }
 
     pub async fn shard(&self, shard: u16) -> Result<ShardDetail, ClientError> {
-        json(self.get(&format!("/v1/shards/{shard}"))).await
+        self.json(self.get(&format!("/v1/shards/{shard}"))).await
     }
 
     pub async fn alarms(&self) -> Result<AlarmList, ClientError> {
-        json(self.get("/v1/alarms")).await
+        self.json(self.get("/v1/alarms")).await
     }
 
     pub async fn status(&self) -> Result<Status, ClientError> {
-        json(self.get("/v1/status")).await
+        self.json(self.get("/v1/status")).await
     }
 
     /// Given once the node has all that was final anywhere when it was asked.
     pub async fn current_status(&self) -> Result<Status, ClientError> {
-        json(self.get("/v1/status?current=true")).await
+        self.json(self.get("/v1/status?current=true")).await
     }
 
     /// Any route's answer, in a type of the caller's. One with few keys fits every release.
     pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        json(self.get(path)).await
+        self.json(self.get(path)).await
     }
 
     pub async fn genesis(&self) -> Result<Genesis, ClientError> {
-        json(self.get("/v1/genesis")).await
+        self.json(self.get("/v1/genesis")).await
     }
 
     pub async fn health(&self) -> Result<Health, ClientError> {
-        let response = self.get("/health").send().await?;
+        let response = self.exchange(self.get("/health")).await?;
         match response.status() {
             StatusCode::OK | StatusCode::SERVICE_UNAVAILABLE => decode(response).await,
             _ => Err(decode::<ErrorBody>(response).await?.into()),
@@ -416,7 +428,7 @@ impl Client {
     ) -> Result<Events, ClientError> {
         let request =
             self.get("/v1/events").query(&[("after", last_id)]).query(&[("shard", shard)]);
-        let mut response = send(request).await?;
+        let mut response = self.send(request).await?;
         let mut head = Vec::new();
         let opening = match last_id {
             None => Some(Ok((opening_id(&mut response, &mut head).await?, Event::Opened))),
@@ -433,7 +445,7 @@ impl Client {
 
     /// A proof without its handovers, which may be too many for one answer. `None` if it is not final.
     async fn bare<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, ClientError> {
-        match json(self.get(path).query(&[("known_handovers", u32::MAX)])).await {
+        match self.json(self.get(path).query(&[("known_handovers", u32::MAX)])).await {
             Err(error) if error.code() == Some(ErrorCode::NotFinal) => Ok(None),
             answer => answer.map(Some),
         }
@@ -454,7 +466,7 @@ impl Client {
     }
 
     async fn handovers(&self, from: usize) -> Result<HandoverPage, ClientError> {
-        json(self.get("/v1/handovers").query(&[("from", from)])).await
+        self.json(self.get("/v1/handovers").query(&[("from", from)])).await
     }
 
     async fn handovers_before(&self, finality: &Finality) -> Result<Vec<Handover>, ClientError> {
@@ -488,7 +500,7 @@ impl Client {
         for (history, _) in furthest().iter().filter(|&(_, &next)| (1..=next).contains(&from)) {
             request = request.header(HISTORY_HEADER, history);
         }
-        let response = send(request).await?;
+        let response = self.send(request).await?;
         let history = response.headers().get(HISTORY_HEADER).cloned();
         let page: VerdictPage<V> = decode(response).await?;
         let mut furthest = furthest();
@@ -496,6 +508,25 @@ impl Client {
             furthest.entry(history.unwrap_or(HeaderValue::from_static(UNNAMED))).or_default();
         *next = page.next.min(page.total).max(*next);
         Ok(page)
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, ClientError> {
+        decode(self.send(request).await?).await
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let response = self.exchange(request).await?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        Err(decode::<ErrorBody>(response).await?.into())
+    }
+
+    async fn exchange(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+        match self.hedges {
+            true => hedging::execute(&self.http, request.build()?).await,
+            false => request.send().await,
+        }
     }
 
     fn page(&self, from: u64, limit: usize) -> RequestBuilder {
@@ -520,18 +551,6 @@ async fn opening_id(response: &mut Response, read: &mut Vec<u8>) -> Result<Strin
     let id = text.lines().next().and_then(|line| line.strip_prefix("id:"));
     let id = id.ok_or_else(|| ClientError::Unexpected("its stream opens without an id".into()))?;
     Ok(id.trim().to_owned())
-}
-
-async fn send(request: RequestBuilder) -> Result<Response, ClientError> {
-    let response = request.send().await?;
-    if response.status().is_success() {
-        return Ok(response);
-    }
-    Err(decode::<ErrorBody>(response).await?.into())
-}
-
-async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
-    decode(send(request).await?).await
 }
 
 async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientError> {

@@ -11,6 +11,7 @@ mod first_sent;
 mod fixtures;
 pub mod following;
 mod hearing;
+mod hedging;
 mod history;
 pub mod limits;
 mod margin;

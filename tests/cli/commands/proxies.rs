@@ -158,3 +158,36 @@ fn a_proof_of_an_era_that_never_was_is_refused_on_the_word_of_a_current_node() {
     let foreign = node(|path, _| (path == CURRENT).then(|| (200, json!(Status::default()))));
     folder.run(&format!("verify file {foreign}"), 3);
 }
+
+#[test]
+fn submit_keeps_the_minute_if_every_other_request_hangs() {
+    let (proxy, began) = (in_turn(1, |_| (LOST, Value::Null)), std::time::Instant::now());
+    folder().says(&format!("{SUBMIT} --key shard0.key {proxy}"), 0, "logged");
+    assert!(began.elapsed().as_secs() < 60, "it took {:?}", began.elapsed());
+}
+
+/// It asks for the health once to learn the shard and once to send the block, and each takes 4 s.
+#[test]
+fn the_stages_of_submit_share_its_timeout() {
+    let node = node(|path, times| {
+        (path == "/health" && times % 17 < 16).then(|| refusal(429, "rate-limited"))
+    });
+    folder().run(&format!("{SUBMIT} --key shard0.key --timeout 7s {node}"), 3);
+}
+
+#[tokio::test]
+async fn a_refused_copy_does_not_displace_a_slow_answer() {
+    for refusal in [429, 503] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).hedging();
+        thread::spawn(move || {
+            let [first, copy] = [(); 2].map(|()| listener.accept().unwrap().0);
+            for (mut stream, status) in [(&copy, refusal), (&first, 200)] {
+                BufReader::new(stream).lines().map_while(Result::ok).find(String::is_empty);
+                _ = write!(stream, "HTTP/1.1 {status} -\r\ncontent-length: 1\r\n\r\n7");
+                thread::sleep(std::time::Duration::from_millis(300));
+            }
+        });
+        assert_eq!(client.read::<u8>("/v1/status").await.unwrap(), 7);
+    }
+}
