@@ -1,7 +1,8 @@
 //! A verdict alone shows whom it benched.
 
 use crate::harness::*;
-use lattice_ledger::benchings;
+use lattice_frozen::FrozenLedger;
+use lattice_ledger::{Ledger, benchings};
 use lattice_protocol::*;
 
 /// Of eleven, three vouch and one objects. Of the rest, each number reads the block as good or as
@@ -55,4 +56,45 @@ fn so_is_one_with_a_quorum_of_plain_reports() {
             );
         }
     }
+}
+
+/// Of eleven, three vouch and one objects. Four read the block as bad, and the rest stay silent.
+#[test]
+#[should_panic(expected = "it is retold wrongly")]
+fn known_issue_so_is_a_dispute_of_protocol_5() {
+    let mut net = Net::cold(rules(11, 2, 3));
+    let genesis =
+        Genesis { version: 5, ..Genesis::for_test(0, rules(11, 2, 3), |_| String::new()) };
+    let (mut frozen, mut height) = (FrozenLedger::genesis(&genesis).unwrap(), 0);
+    let mut log = |net: &mut Net, entries: Vec<Entry>| {
+        height += 1;
+        let header = Header {
+            version: 5,
+            height,
+            view: height,
+            time_us: height * SECOND,
+            ..Header::default()
+        };
+        let (beacon, none) = ((header.digest(), Signature::default()), [(); 0].as_slice());
+        let body = (beacon, entries, none, none, none, Signers::default(), false, false);
+        let (next, mut replayed) =
+            frozen.replay(&header, &postcard::to_stdvec(&body).unwrap()).unwrap();
+        (net.ledger, frozen) = (Ledger::from(next.inheritance()), next);
+        replayed.verdicts.pop()
+    };
+    let hellos = (0..11).map(|by| net.hello(by, PROBE_NS)).collect();
+    log(&mut net, hellos);
+    log(&mut net, vec![Entry::Block(signed(block(0, 0)))]);
+    let block = block(0, 0).reference();
+    let order = net.order(block);
+    log(&mut net, order[..3].iter().map(|&by| report(by, block, valid(400))).collect());
+    log(&mut net, vec![report(order[3], block, timeout())]);
+    log(&mut net, order[4..8].iter().map(|&by| read(by, block, overrun())).collect());
+    let verdict = (0..400).find_map(|_| log(&mut net, Vec::new())).unwrap();
+    assert!(verdict.disputed);
+    assert_eq!(
+        Vec::from_iter(benchings(net.ledger.rules(), &verdict).iter().map(|it| it.validator)),
+        Vec::from_iter((0..11).filter(|&id| net.benched(id).is_some())),
+        "it is retold wrongly"
+    );
 }
