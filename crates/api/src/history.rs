@@ -10,8 +10,8 @@ use crate::{
 use lattice_ledger::{Admissibility, Ledger, Refusal};
 use lattice_node::{Handle, Outdated, Stats};
 use lattice_protocol::{
-    Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Signed, Statement,
-    Tenure, ValidatorId, Verdict, era_of, is_signed_by,
+    Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Report, Signed,
+    Statement, Tenure, ValidatorId, Verdict, era_of, is_signed_by,
 };
 use lattice_store::{Archive, Latest, ProvedPage, StoreError, StoredSuccession};
 use serde::Serialize;
@@ -256,6 +256,12 @@ impl Proved {
             self.ensure_growing()?;
         }
         Ok(found)
+    }
+
+    /// Whether this node saw the report count on a block whose verdict lists none.
+    pub fn has_counted(&self, report: &Report) -> Result<bool, ErrorBody> {
+        let verdict = self.find(report.block.shard, report.block.slot)?;
+        Ok(verdict.map_or(Ok(false), |verdict| self.archive.has_counted(&verdict, report))?)
     }
 
     /// For a block that is not open, and so has a verdict if it was ever logged.

@@ -7,7 +7,7 @@ use crate::{
 use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
 use lattice_node::Attendance;
 use lattice_planner::Planner;
-use lattice_protocol::{Evidence, Reading, Report, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{Evidence, Role, Rules, ValidatorId, Verdict};
 use std::time::Duration;
 
 /// Heights come closer together than this, unless something is wrong.
@@ -23,16 +23,12 @@ pub struct Trace {
     backers: Vec<ValidatorId>,
     checkers: Vec<ValidatorId>,
     unanswered: Vec<ValidatorId>,
-    /// Those of an undisputed block. A dispute's are in its verdict.
-    reports: Vec<(ValidatorId, Reading)>,
 }
 
 impl Trace {
     pub fn of(rules: &Rules, open: &OpenBlock) -> Self {
         let is_silent = |&validator: &ValidatorId| !open.has_answered(validator);
-        let unlisted = open.evidence.iter().filter(|_| open.dispute().is_none());
         Self {
-            reports: unlisted.map(|report| (report.validator, report.reading())).collect(),
             backed_us: open.backed_us,
             quorum_us: open.dispute().and_then(|dispute| dispute.quorum_us),
             class: open.class.map(Class::from),
@@ -41,10 +37,6 @@ impl Trace {
             checkers: checkers(open),
             unanswered: open.sample(rules).iter().copied().filter(is_silent).collect(),
         }
-    }
-
-    pub fn has_counted(&self, report: &Report) -> bool {
-        self.reports.contains(&(report.validator, report.reading))
     }
 }
 

@@ -7,6 +7,7 @@ mod holes;
 mod index;
 mod packing;
 mod proved_page;
+mod receipts;
 mod remnant;
 mod repair;
 mod salvage;
@@ -27,7 +28,7 @@ use crate::{DataFile, Disk, Note, Space, StoreError};
 use flushed::{Flushed, Row};
 use holes::Hole;
 use lattice_protocol::{
-    Digest, Verdict,
+    Digest, Report, Verdict,
     merkle::{self, Frontier, Subtree},
 };
 use parking_lot::{Mutex, RwLock};
@@ -194,6 +195,11 @@ impl Archive {
 
     /// Adds final verdicts in order, skipping those it has. They are durable after a flush.
     pub fn append(&self, verdicts: &[Verdict]) -> Result<(), StoreError> {
+        self.append_with(verdicts, &[])
+    }
+
+    /// The same, with the `reports` that counted on their blocks and that they do not list.
+    pub fn append_with(&self, verdicts: &[Verdict], reports: &[Report]) -> Result<(), StoreError> {
         if verdicts.is_empty() {
             return Ok(());
         }
@@ -202,7 +208,9 @@ impl Archive {
             if verdict.sequence != frontier.size() {
                 return Err(StoreError::Gap { offered: verdict.sequence, held: frontier.size() });
             }
-            let row = Arc::new(Row::new(verdict, &mut frontier));
+            let own = reports.iter().filter(|report| report.block == verdict.block());
+            let receipts = own.map(|report| receipts::receipt(verdict, report)).collect();
+            let row = Arc::new(Row { receipts, ..Row::new(verdict, &mut frontier) });
             let mut tail = self.0.tail.write();
             tail.frontier = frontier;
             tail.unflushed.push(row);

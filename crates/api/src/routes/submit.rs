@@ -64,13 +64,10 @@ pub async fn submit_report(
     Submission(signed): Submission<Signed<Report>>,
 ) -> Result<Receipt, ErrorBody> {
     let receipt = confirmed(&api, |deadline| take_report(&api, signed, deadline)).await?;
-    if receipt.status != Outcome::Late {
-        return Ok(receipt);
+    if receipt.status == Outcome::Late && History::of(&api.node).has_counted(&signed.message)? {
+        return Ok(Receipt { status: Outcome::Repeat, ..receipt });
     }
-    // An undisputed block's verdict does not list its reports, so only the node's memory has them.
-    api.await_recorded(History::of(&api.node).header().height).await?;
-    let trace = api.recent().trace(receipt.block).filter(|it| it.has_counted(&signed.message));
-    Ok(trace.map_or(receipt, |_| Receipt { status: Outcome::Repeat, ..receipt }))
+    Ok(receipt)
 }
 
 async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {

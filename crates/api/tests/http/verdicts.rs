@@ -144,8 +144,7 @@ async fn a_report_that_counted_is_a_repeat_after_its_undisputed_block_has_ended(
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is told Late")]
-async fn known_issue_so_it_is_on_a_node_that_has_forgotten_the_block() {
+async fn so_it_is_on_a_node_that_has_forgotten_the_block() {
     let network = Network::ready().await;
     let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
     let [backer, checker] = network.back(block, 300).await;
@@ -159,5 +158,22 @@ async fn known_issue_so_it_is_on_a_node_that_has_forgotten_the_block() {
     tokio::spawn(lattice_api::serve(listener, restarted));
     let report = network.report(backer, block, valid);
     let status = eventually(async || client.submit_report(&report).await.ok()).await.status;
+    assert!(status == Outcome::Repeat, "it is told {status:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is told Late")]
+async fn known_issue_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
+    let mut network = Network::ready().await;
+    let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
+    let [backer, checker] = network.back(block, 300).await;
+    network.count(checker, block, valid).await;
+    let height = network.verdict(0, block).await.proof.finality.header.height;
+    eventually(async || network.client(0).stakes().await.ok()?.filter(|it| it.height > height))
+        .await;
+    network.start_afresh(3).await;
+    let report = network.report(backer, block, valid);
+    let status =
+        eventually(async || network.client(3).submit_report(&report).await.ok()).await.status;
     assert!(status == Outcome::Repeat, "it is told {status:?}");
 }

@@ -5,6 +5,7 @@ use super::{
     damage::{Damage, Part},
     index::{Checkpoint, Index},
     packing::{pack, unpack},
+    receipts::Receipt,
     tree::{Listing, ShardSlot, Tree, last_leaf},
     verdicts::{Verdicts, next_page},
 };
@@ -20,6 +21,7 @@ use std::{ops::Range, sync::Arc};
 pub struct Row {
     pub listing: Listing,
     pub encoded: Box<[u8]>,
+    pub receipts: Box<[Receipt]>,
 }
 
 impl Row {
@@ -27,12 +29,13 @@ impl Row {
     pub fn new(verdict: &Verdict, frontier: &mut Frontier) -> Self {
         let encoded = pack(verdict);
         let listing = Listing::new(verdict, 0..encoded.len() as u64, frontier);
-        Self { listing, encoded: encoded.into() }
+        Self { listing, encoded: encoded.into(), receipts: Box::default() }
     }
 
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.encoded.len()
+            + size_of_val(&*self.receipts)
             + self.listing.hashes.capacity() * size_of::<Digest>()
     }
 }
@@ -106,7 +109,7 @@ impl Flushed {
     /// `frontier` is the tree with `rows` in it.
     pub fn write(&self, rows: &[Arc<Row>], frontier: Frontier) -> Result<(), StoreError> {
         let (listings, checkpoint) = self.stage(rows, frontier)?;
-        self.commit(&listings, checkpoint)
+        self.commit_rows(rows, &listings, checkpoint)
     }
 
     /// All of [`Self::write`] but its commit.
@@ -148,13 +151,23 @@ impl Flushed {
         Ok(listings)
     }
 
-    /// If the index turns out to be damaged, the checkpoint goes into a new one.
     pub(super) fn commit(
         &self,
         listings: &[Listing],
         checkpoint: Checkpoint,
     ) -> Result<(), StoreError> {
-        let committed = self.index.read().commit(listings, &checkpoint);
+        self.commit_rows(&[], listings, checkpoint)
+    }
+
+    /// If the index turns out to be damaged, the checkpoint goes into a new one.
+    pub(super) fn commit_rows(
+        &self,
+        rows: &[Arc<Row>],
+        listings: &[Listing],
+        checkpoint: Checkpoint,
+    ) -> Result<(), StoreError> {
+        let receipts = Vec::from_iter(rows.iter().flat_map(|row| &row.receipts).copied());
+        let committed = self.index.read().commit(listings, &receipts, &checkpoint);
         if let Err(StoreError::Corrupt { .. }) = committed {
             self.damage.note(Part::Index);
             return self.replace_index(checkpoint);
@@ -256,7 +269,7 @@ impl Flushed {
         Ok(Latest { is_complete: sequences.len() == most || covered.start == start, sequences })
     }
 
-    fn condemn(&self, index: &Index) -> StoreError {
+    pub(super) fn condemn(&self, index: &Index) -> StoreError {
         index.condemn();
         self.damage.note(Part::Index)
     }

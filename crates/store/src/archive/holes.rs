@@ -109,7 +109,7 @@ impl Flushed {
         checkpoint.holes.push(Hole { start, end: tree.clone(), path: Vec::new() });
         checkpoint.frontier = tree.clone();
         checkpoint.note_indexed(start..tree.size());
-        self.commit(&listings, checkpoint)
+        self.commit_rows(rows, &listings, checkpoint)
     }
 
     /// Adds skipped verdicts from anywhere, which may split a hole in two.

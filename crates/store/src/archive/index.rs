@@ -1,8 +1,9 @@
-//! Verdicts by shard and slot, each shard's verdicts in order, and how far the archive is flushed:
-//! three redb tables. All of it can be rebuilt, so a damaged index is thrown away.
+//! Verdicts by shard and slot, each shard's verdicts in order, receipts, and how far the archive is
+//! flushed: four redb tables. All but the receipts can be rebuilt, so a damaged index is thrown away.
 
 use super::{
     holes::Hole,
+    receipts::Receipt,
     tree::{Listing, ShardSlot},
 };
 use crate::{DataFile, Disk, StoreError, database::Database};
@@ -10,7 +11,7 @@ use lattice_protocol::{
     Digest, Finality,
     merkle::{Frontier, Subtree},
 };
-use redb::{ReadableTable, TableDefinition};
+use redb::{ReadableTable, TableDefinition, TableError};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -18,6 +19,8 @@ const FILE: DataFile = DataFile::Index;
 const SLOTS: TableDefinition<ShardSlot, u64> = TableDefinition::new("slots");
 /// Its keys are a shard and a sequence.
 const SHARDS: TableDefinition<(u16, u64), ()> = TableDefinition::new("shards");
+/// It is made with its first key.
+const RECEIPTS: TableDefinition<Receipt, ()> = TableDefinition::new("receipts");
 
 /// What a flush commits.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +88,7 @@ impl Index {
     /// Discards whatever the file held.
     pub fn create(disk: Arc<dyn Disk>, checkpoint: &Checkpoint) -> Result<Self, StoreError> {
         let index = Self(Database::create(disk, FILE)?);
-        index.commit(&[], checkpoint).map(|()| index)
+        index.commit(&[], &[], checkpoint).map(|()| index)
     }
 
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, Checkpoint), StoreError> {
@@ -102,14 +105,30 @@ impl Index {
     }
 
     /// Durably, and all or none.
-    pub fn commit(&self, listings: &[Listing], checkpoint: &Checkpoint) -> Result<(), StoreError> {
+    pub fn commit(
+        &self,
+        listings: &[Listing],
+        receipts: &[Receipt],
+        checkpoint: &Checkpoint,
+    ) -> Result<(), StoreError> {
         self.0.commit(checkpoint, |tables| {
             let (mut slots, mut shards) = (tables.open_table(SLOTS)?, tables.open_table(SHARDS)?);
             for &Listing { key, sequence, .. } in listings {
                 slots.insert(key, sequence)?;
                 shards.insert((key.0, sequence), ())?;
             }
+            if !receipts.is_empty() {
+                let mut table = tables.open_table(RECEIPTS)?;
+                receipts.iter().try_for_each(|receipt| table.insert(receipt, ()).map(drop))?;
+            }
             Ok(())
+        })
+    }
+
+    pub fn has(&self, receipt: Receipt) -> Result<bool, StoreError> {
+        self.0.read(|tables| match tables.open_table(RECEIPTS) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(false),
+            table => Ok(table?.get(receipt)?.is_some()),
         })
     }
 

@@ -221,7 +221,7 @@ impl Flushed {
         if end > old_end {
             self.commit(&[], Checkpoint { end, ..checkpoint })?;
         }
-        for Row { listing: Listing { place, sequence, .. }, encoded } in &rows {
+        for Row { listing: Listing { place, sequence, .. }, encoded, .. } in &rows {
             if self.verdicts.bytes(place).as_deref() != Some(encoded) {
                 self.verdicts.write(place.start, [&**encoded])?;
                 if place.start < old_end {

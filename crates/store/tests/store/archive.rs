@@ -1,6 +1,6 @@
 use crate::{open, verdict, verdicts};
 use lattice_protocol::{
-    Verdict,
+    Finding, Reading, Report, Verdict,
     merkle::{Frontier, root_from_path},
 };
 use lattice_store::{Archive, MemoryDisk, StoreError};
@@ -121,4 +121,29 @@ fn a_reader_never_misses_a_verdict_while_it_is_being_flushed() {
         }
     });
     assert_eq!(archive.frontier(), trees[300]);
+}
+
+#[test]
+fn the_reports_that_counted_outlast_a_flush_or_a_skip_and_a_power_cut() {
+    let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
+    let report =
+        |sequence, validator| Report { validator, block: verdict(sequence).block(), reading };
+    let counted = |archive: &Archive| {
+        let all = (0..6).flat_map(|sequence| (0..3).map(move |validator| (sequence, validator)));
+        Vec::from_iter(
+            all.filter(|&(at, by)| archive.has_counted(&verdict(at), &report(at, by)).unwrap()),
+        )
+    };
+    for skips in [false, true] {
+        let disk = Arc::new(MemoryDisk::new());
+        let archive = open(&disk).unwrap().archive;
+        archive.append(&verdicts(0..2)).unwrap();
+        archive.flush().unwrap();
+        assert_eq!(counted(&archive), []);
+        let due = [(2, 0), (2, 2), (4, 1)];
+        archive.append_with(&verdicts(2..6), &due.map(|(at, by)| report(at, by))).unwrap();
+        assert_eq!(counted(&archive), due);
+        if skips { archive.skip_to(&frontier(9)) } else { archive.flush() }.unwrap();
+        assert_eq!(counted(&open(&Arc::new(disk.crash(0))).unwrap().archive), due);
+    }
 }
