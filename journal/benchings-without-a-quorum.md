@@ -24,3 +24,4 @@ The hostile logs' check, which allowed a note only without a quorum, now also al
 **Cost.** Released verifiers check such a verdict's proof and signatures, and do not recompute it. That takes a dispute in which no lane reported.
 
 **Old verdicts cannot be mended.** Those of protocol 5 are final, and keep neither their class nor their votes.
+`known_issue_so_is_a_dispute_of_protocol_5` shows one, made by that protocol's own ledger.

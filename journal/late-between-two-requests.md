@@ -7,7 +7,7 @@
 **Fix.** A node keeps such a block's reports with its account of the block, and answers `repeat`. A follower forwards such a report. Listing them in the verdict would have been exact for good,
 but would change the format of every undisputed verdict.
 
-**Open.** A node forgets after 2,048 verdicts or a restart, and then says `late` (`known_issue_so_it_is_on_a_node_that_has_forgotten_the_block`).
+**Left open.** A node forgot after 2,048 verdicts or a restart, and then said `late`. That was [mended later](late-after-a-restart.md).
 
 **Tests.** `a_report_that_counted_is_a_repeat_after_its_undisputed_block_has_ended` and `only_a_validator_can_say_whether_a_report…` failed first. The pages' tests again use one client for each vote.
 
