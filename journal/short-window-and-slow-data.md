@@ -11,3 +11,13 @@
 **Test.** `under_any_window_one_objection_leaves_slow_data_its_time`, for every accepted window of whole seconds up to 35. It failed before.
 
 **Cost.** Under a short window, a block that too few answer has its `no-quorum` at 47 s.
+
+## It still cut off those outside the sample
+
+**Found by** another tester, on 19 and 31 real nodes with a window of 9 or 10 s and fetches of 15 s. One false objection got a good block rejected as `no-quorum`, in 3 of 3 runs.
+
+**Cause.** The sample gave the block its class after one fetch, and the window began then. The others had begun their fetches up to 10 s later.
+
+**Fix.** Unless its block is discredited, a window grows by the age at which it began, to at most 35 s and an age of 47 s. Nothing changes under the default window.
+
+**Test.** `under_any_window_those_outside_the_sample_have_time_to_fetch`, which failed before.

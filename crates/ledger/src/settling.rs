@@ -8,7 +8,7 @@ use lattice_protocol::{BlockRef, Evidence, Role, Rules, ValidatorId};
 use lattice_rules::Claim;
 
 /// A window that no lane may yet have the data for ends no sooner than the default one would.
-const LEAST_UNANSWERED_AGE_US: u64 = 47 * SECOND_US;
+pub(crate) const LEAST_UNANSWERED_AGE_US: u64 = 47 * SECOND_US;
 
 impl Ledger {
     /// Takes every step that the block's votes allow.

@@ -194,3 +194,24 @@ fn a_bad_blocks_dispute_that_opens_late_and_gets_no_quorum_keeps_its_minute() {
         }
     }
 }
+
+/// The sample has the data after one fetch. The others begin theirs at the dispute, or by an age of 10 s.
+#[test]
+fn under_any_window_those_outside_the_sample_have_time_to_fetch() {
+    for (window_s, fetch_s) in (9..=35).flat_map(|window_s| (1..30).map(move |it| (window_s, it))) {
+        let mut net = Net::cold(Rules { window_us: window_s * SECOND, ..rules(30, 3, 5) });
+        net.greet(0..30);
+        let (block, _, objector) = net.objected();
+        net.after(
+            fetch_s * SECOND,
+            &Vec::from_iter(net.silent(block)[..12].iter().map(|&by| read(by, block, valid(400)))),
+        );
+        let case = format!("a window of {window_s} s, and fetches of {fetch_s} s");
+        (0..fetch_s.min(10) + 4).for_each(|_| assert_eq!(net.wait(1).verdicts, [], "{case}"));
+        let verdicts = net.report_all(&net.unreported(block), block, valid(400)).verdicts;
+        assert_eq!(
+            (verdicts[0].decision, &verdicts[0].slashed),
+            (Decision::Accept, &vec![objector])
+        );
+    }
+}
