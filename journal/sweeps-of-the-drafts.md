@@ -22,3 +22,10 @@ the full pace of 2.8 s. But a dispute waits out its window of 35 s for two silen
 
 On real processes, the testers' three scripts of forks and three of restarts each ended rightly in five runs, and their
 controls in three.
+
+## A later grid
+
+The sweep always has one witness, a validator at its own address in the same era. `tests/histories/grid.rs` adds a client, moved
+witnesses, those of a later era, and a whole third with only drafts. It has 192 stories among 4 to 7, with a cut, a pause, a
+restart or a lost folder at three moments. None forks. Its first form lost the client's verdicts, but only because the simulation
+took stopped laggards for a rollback that no one can see, and gave the client the new history.

@@ -1,6 +1,7 @@
 //! Histories that most of a small network has lost.
 
 mod given_up;
+mod grid;
 mod rivals;
 mod rollbacks;
 mod spoilers;
