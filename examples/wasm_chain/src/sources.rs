@@ -21,8 +21,8 @@ const SETTINGS: &str = "sources.json";
 /// Holders may lie or stall, so a try gives them little time before it turns to the producer.
 const HOLDERS_ASKED: usize = 2;
 const HOLDERS_TIME: Duration = Duration::from_secs(3);
-/// All that the node gives a try. A shorter limit would end every try of a slow producer just as early.
-const PRODUCERS_TIME: Duration = Duration::from_secs(30);
+/// The node ends a try sooner, unless its other fetches explain the wait.
+const PRODUCERS_TIME: Duration = Duration::from_secs(3600);
 /// The rests of an address that has sent over [`LARGEST_MODULE`] in vain for one module. Without them,
 /// the tries for one shard's bad data would take the line from all others.
 const REST_AFTER_WRONG_DATA: Duration = Duration::from_secs(25);

@@ -9,15 +9,14 @@ use std::{future::poll_fn, io, pin::pin, sync::Arc, thread, time::Duration};
 use tokio::{
     runtime::{Builder, Handle},
     sync::{oneshot, watch},
-    time::sleep,
 };
 
-/// For one try. By then the validator has passed on the block, unless the log stands still.
+/// For one try, beside any time that the source spends on the node's other fetches.
 pub const LONGEST_FETCH: Duration = Duration::from_secs(30);
 /// A block whose data is being released waits for that, and must then still have its time.
 const LONGEST_OTHER_CALL: Duration = Duration::from_secs(20);
 /// For a fetch that has been cancelled to come to its next `.await`.
-const GRACE: Duration = Duration::from_secs(5);
+pub(super) const GRACE: Duration = Duration::from_secs(5);
 pub(super) const CANCELLED: &str = "it is no longer needed";
 pub(super) const PANICKED: &str = "the data source panicked";
 const THREAD_NAME: &str = "lattice-data";
@@ -63,13 +62,17 @@ impl Cancel {
         (wanted, Self(cancelled))
     }
 
+    pub async fn wait(&mut self) {
+        _ = self.0.changed().await;
+    }
+
     pub fn has_come(&self) -> bool {
         self.0.has_changed().is_err()
     }
 }
 
 impl Call {
-    /// A call that takes longer has blocked its thread.
+    /// A call that takes longer has blocked its thread, unless it is a fetch that is still wanted.
     pub fn deadline(&self) -> Duration {
         if let Self::Fetch(..) = self { LONGEST_FETCH + GRACE } else { LONGEST_OTHER_CALL }
     }
@@ -105,9 +108,8 @@ impl Call {
                     });
                     tokio::select! {
                         biased;
-                        _ = cancel.0.changed() => Err(CANCELLED.into()),
+                        () = cancel.wait() => Err(CANCELLED.into()),
                         outcome = fetch => outcome,
-                        () = sleep(LONGEST_FETCH) => Err(format!("it took over {LONGEST_FETCH:?}").into()),
                     }
                 })?,
                 Self::Release(salt) => source.release(&salt)?,

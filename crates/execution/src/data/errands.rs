@@ -4,20 +4,25 @@
 mod tests;
 
 use super::{
-    call::{CANCELLED, Call, Cancel, Outcome, Subject},
-    health::Health,
+    call::{CANCELLED, Call, Cancel, GRACE, Outcome, Subject},
+    health::{Health, JAMMED},
     need::Progress,
     process::{CallId, LONGEST_SILENCE, Request},
     triage::Triage,
 };
 use std::{collections::BTreeMap, time::Duration};
 
+/// After a jam, each group of calls has this long to queue for a lock before the next begins.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+type Tell = Box<dyn Fn(Progress) + Send>;
+
 /// A call, and its ties to whoever wants it made.
 pub(super) struct Errand {
     pub subject: Subject,
     pub call: Call,
     pub cancel: Cancel,
-    pub tell: Box<dyn Fn(Progress) + Send>,
+    pub tell: Tell,
     pub then: Box<dyn FnOnce(Outcome) + Send>,
 }
 
@@ -33,7 +38,16 @@ struct Made {
     has_begun: bool,
     /// While it is in the source's code.
     thread: Option<i32>,
-    is_cancelled: bool,
+    cancelled: Option<Duration>,
+}
+
+impl Made {
+    /// A fetch that is still wanted may be awaiting its turn at a busy store.
+    fn is_stuck(&self, now: Duration) -> bool {
+        now >= self.began + self.errand.call.deadline()
+            && (self.errand.subject.block.is_none()
+                || self.cancelled.is_some_and(|at| now >= at + GRACE))
+    }
 }
 
 #[derive(Default)]
@@ -41,9 +55,14 @@ pub(super) struct Errands {
     now: Duration,
     waiting: Vec<Errand>,
     made: BTreeMap<CallId, Made>,
+    /// Fetches that have been given up as stuck, and when each began.
+    stragglers: BTreeMap<CallId, (Tell, Duration)>,
     latest_id: CallId,
     triage: Triage,
     health: Health,
+    opened: Duration,
+    /// The call that may have jammed the last process to end.
+    jammer: Option<Subject>,
 }
 
 impl Errands {
@@ -84,7 +103,7 @@ impl Errands {
     }
 
     pub fn note_opening(&mut self, time: Duration) {
-        self.health = Health::new(time);
+        (self.health, self.opened) = (Health::new(time), self.now);
     }
 
     pub fn note_work(&mut self, id: CallId, thread: Option<i32>) {
@@ -93,9 +112,12 @@ impl Errands {
 
     pub fn note_outcome(&mut self, id: CallId, outcome: Result<(), String>) {
         let made = self.made.remove(&id);
-        let subject = made.as_ref().filter(|it| !it.is_cancelled).map(|it| it.errand.subject);
+        let subject = made.as_ref().filter(|it| it.cancelled.is_none()).map(|it| it.errand.subject);
         if let Some(subject) = subject.or(self.health.note_return(id)) {
             self.health.note_outcome(self.now, subject, &outcome);
+        }
+        if let (Some((tell, began)), Ok(())) = (self.stragglers.remove(&id), &outcome) {
+            tell(Progress::Returned { took_us: (self.now - began).as_micros() as u64 });
         }
         if let Some(made) = made {
             self.answer(made.errand, outcome.map(|()| Vec::new()));
@@ -112,36 +134,44 @@ impl Errands {
         if self.made.values().any(|it| !it.has_begun && now >= it.began + LONGEST_SILENCE) {
             return Err("it begins no call");
         }
-        let is_stuck = |_: &_, it: &mut Made| now >= it.began + it.errand.call.deadline();
-        for (id, made) in Vec::from_iter(self.made.extract_if(.., is_stuck)) {
+        let is_stuck = |_: &_, it: &mut Made| it.is_stuck(now);
+        for (id, mut made) in Vec::from_iter(self.made.extract_if(.., is_stuck)) {
             let (is_asleep, hang) = (made.thread.is_none_or(&is_asleep), made.errand.call.hang());
             self.health.note_stuck(now, id, made.errand.subject, is_asleep);
+            let tell = std::mem::replace(&mut made.errand.tell, Box::new(drop));
+            self.stragglers.insert(id, (tell, made.began));
             self.answer(made.errand, Err(hang));
         }
         let blocked_for = |it: &Made| it.thread.map_or(Duration::ZERO, |_| now - it.began);
         let under_way =
             Vec::from_iter(self.made.values().map(|it| (it.errand.subject, blocked_for(it))));
         let waiting = Vec::from_iter(self.waiting.iter().map(|it| it.subject));
-        self.health.failure(now, &under_way, &waiting).map_or(Ok(()), Err)?;
+        if let Some(why) = self.health.failure(now, &under_way, &waiting) {
+            self.jammer = self.health.first_stuck().filter(|_| why == JAMMED);
+            return Err(why);
+        }
         // A release is put off until a stuck fetch returns, and the others need not wait for that.
         for errand in self.waiting.iter_mut().filter(|it| !self.health.is_free_for(it.subject)) {
             std::mem::replace(&mut errand.then, Box::new(drop))(Ok(Vec::new()));
         }
         let mut requests = Vec::new();
         for (&id, made) in self.made.iter_mut().filter(|(_, it)| it.errand.is_cancelled()) {
-            if !std::mem::replace(&mut made.is_cancelled, true) {
+            if made.cancelled.is_none() {
+                made.cancelled = Some(now);
                 requests.push(Request::Cancel(id));
             }
         }
         let admitted = self.triage.admit(now, |call| {
-            self.health.is_free_for(call) && !under_way.iter().any(|it| it.0.clashes_with(call))
+            let rank = |it: Subject| u32::from(it.shard() == call.shard()) + u32::from(it == call);
+            now >= self.opened + HEAD_START * self.jammer.map_or(0, rank)
+                && self.health.is_free_for(call)
+                && !under_way.iter().any(|it| it.0.clashes_with(call))
         });
         for errand in self.waiting.extract_if(.., |it| admitted.contains(&it.subject)) {
             self.latest_id += 1;
             requests.push(Request::Make(self.latest_id, errand.call.clone()));
             (errand.tell)(Progress::Asked);
-            let made =
-                Made { errand, began: now, has_begun: false, thread: None, is_cancelled: false };
+            let made = Made { errand, began: now, has_begun: false, thread: None, cancelled: None };
             self.made.insert(self.latest_id, made);
         }
         Ok(requests)
@@ -150,7 +180,9 @@ impl Errands {
     /// The process has ended by itself, or has been replaced.
     pub fn note_end(&mut self, has_died: bool) {
         let lost = std::mem::take(&mut self.made);
+        self.stragglers.clear();
         if has_died {
+            self.jammer = None;
             let at_work = || lost.values().filter(|it| it.thread.is_some());
             self.triage.note_death(self.now, |call| at_work().any(|it| it.errand.subject == call));
         } else if let Some(culprit) = self.health.culprit() {
@@ -160,7 +192,7 @@ impl Errands {
         for Made { errand, .. } in lost.into_values() {
             // The tries of a block that is to blame do count.
             if !self.triage.is_banned(errand.subject) {
-                (errand.tell)(Progress::Lost);
+                (errand.tell)(if self.jammer.is_some() { Progress::Freed } else { Progress::Lost });
             }
             self.waiting.push(errand);
         }

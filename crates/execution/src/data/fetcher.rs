@@ -2,7 +2,7 @@
 
 use super::{
     DataSource, IsolatedSource,
-    call::{Call, Cancel, Outcome, Subject, start_runtime},
+    call::{Call, Cancel, GRACE, LONGEST_FETCH, Outcome, Subject, start_runtime},
     errands::Errand,
     stock::{Action, Stock},
 };
@@ -14,13 +14,16 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, Weak},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::{
     runtime,
     sync::{mpsc, oneshot, watch},
-    time::timeout,
+    time::sleep,
 };
+
+/// How often the stock is asked about a fetch that has lasted for long.
+const LOOK: Duration = Duration::from_millis(250);
 
 /// Lanes that get each duty once its data has been fetched.
 pub struct Fetcher {
@@ -54,8 +57,15 @@ impl Fetcher {
             depot.runtime.spawn(async move {
                 while let Some(Errand { call, cancel, then, .. }) = errands.recv().await {
                     let (deadline, hang) = (call.deadline(), call.hang());
-                    let outcome = timeout(deadline, call.make(source.clone(), cancel, drop));
-                    tokio::spawn(async move { then(outcome.await.unwrap_or(Err(hang))) });
+                    let mut unwanted = cancel.clone();
+                    let is_stuck = async move {
+                        tokio::join!(sleep(deadline - GRACE), unwanted.wait());
+                        sleep(GRACE).await;
+                    };
+                    let outcome = call.make(source.clone(), cancel, drop);
+                    tokio::spawn(async move {
+                        then(tokio::select! { it = outcome => it, () = is_stuck => Err(hang) });
+                    });
                 }
             });
         })
@@ -116,6 +126,20 @@ fn update(shared: &Weak<Mutex<Depot>>, news: impl FnOnce(&mut Depot)) {
     depot.lanes.stats.publish_fetches(depot.stock.figures());
 }
 
+/// By the real clock, so that a try which an outage has broken is made anew while the log stands still.
+async fn time_out(shared: Weak<Mutex<Depot>>, block: BlockRef) {
+    sleep(LONGEST_FETCH).await;
+    let is_over = || {
+        shared.upgrade().is_none_or(|depot| {
+            let mut depot = depot.lock().expect("nothing panics under this lock");
+            depot.stock.times_out(block) && depot.fetches.remove(&block).is_some()
+        })
+    };
+    while !is_over() {
+        sleep(LOOK).await;
+    }
+}
+
 impl Depot {
     fn fetch(&mut self, block: Block, holders: Vec<ValidatorId>) {
         let (reference, (wanted, cancel)) = (block.reference(), Cancel::new());
@@ -125,7 +149,9 @@ impl Depot {
         let tell = Box::new(move |progress| {
             update(&shared, |depot| depot.stock.note_progress(reference, progress));
         });
+        let timer = self.runtime.spawn(time_out(self.this.clone(), reference));
         let then = self.then(move |depot, outcome| {
+            timer.abort();
             depot.fetches.remove(&reference);
             depot.stock.note_fetch(
                 reference,

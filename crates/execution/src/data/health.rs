@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+pub(super) const JAMMED: &str = "its calls block their threads";
 /// The standard library's word for a lock whose holder has panicked.
 const POISON: &str = "poison";
 /// For how long no fetch must have succeeded after such an error.
@@ -92,6 +93,11 @@ impl Health {
         self.signs.poison.and(self.panicked)
     }
 
+    /// The first call to get stuck since a fetch succeeded, which may hold a lock that the others wait for.
+    pub fn first_stuck(&self) -> Option<Subject> {
+        self.stuck.values().find(|it| Some(it.since) > self.fetched_at).map(|it| it.subject)
+    }
+
     /// Why the process is to be replaced now. Each call `under_way` comes with the time for which it
     /// has blocked its thread.
     pub fn failure(
@@ -110,7 +116,9 @@ impl Health {
         let jam = stuck.clone().map(|it| it.since.max(drought)).min();
         let jammed = under_way.iter().filter(|it| it.1 >= JAMMED_AFTER).map(|it| it.0);
         let calls = stuck.map(|it| it.subject).chain(jammed);
-        let is_widespread = BTreeSet::from_iter(calls.map(|it| it.shard())).len() > 1;
+        let is_widespread = (self.opening <= QUICK_OPENING
+            && BTreeSet::from_iter(calls.clone()).len() > 1)
+            || BTreeSet::from_iter(calls.map(|it| it.shard())).len() > 1;
         let has_worked = self.fetched_at.is_some();
         let failures = [
             (lasts(self.signs.poison, SHORT_PATIENCE), "a panic has poisoned one of its locks"),
@@ -120,7 +128,7 @@ impl Health {
             (lasts(spin, patience), "a call computes on and on"),
             (
                 lasts(jam, if has_worked && is_widespread { Duration::ZERO } else { patience }),
-                "its calls block their threads",
+                JAMMED,
             ),
             (
                 waiting.iter().any(|&it| it.block.is_some() && !self.is_free_for(it)),

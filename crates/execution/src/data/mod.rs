@@ -8,6 +8,7 @@ mod errands;
 mod fetcher;
 mod health;
 mod isolated;
+mod jam;
 mod need;
 mod places;
 mod process;
@@ -15,6 +16,7 @@ mod stock;
 #[cfg(test)]
 mod tests;
 mod triage;
+mod turn;
 
 pub use call::{LONGEST_FETCH, is_data_thread};
 pub use fetcher::Fetcher;
@@ -38,7 +40,8 @@ pub trait DataSource: Send + Sync + 'static {
     /// differs between validators and between tries, so asking the first spreads the load.
     ///
     /// Each call has its own thread inside a Tokio runtime, so it may compute or use the disk. It is
-    /// dropped when the block no longer needs this validator, and after [`LONGEST_FETCH`].
+    /// dropped when the block no longer needs this validator, and once it has had [`LONGEST_FETCH`].
+    /// Waits behind the node's other fetches do not count, so it needs no time limit of its own.
     fn fetch(
         &self,
         block: &Block,

@@ -1,8 +1,11 @@
 //! One block's data: whether it is wanted, and whether the source has had its time to bring it.
 
-use super::places::Shard;
+use super::{
+    places::Shard,
+    turn::{ByLine, Turn},
+};
 use crate::job::{DATA_DUE_US, FEWEST_TRIES, back_off_us, data_due_us, overdue_before_us};
-use lattice_ledger::{Ledger, OpenBlock, Vote};
+use lattice_ledger::{Ledger, MINUTE_US, OpenBlock, Vote};
 use lattice_planner::{Duty, Priority};
 use lattice_protocol::{Digest, ValidatorId};
 
@@ -10,7 +13,9 @@ const STALLED_AFTER_US: u64 = 10_000_000;
 /// A pass that comes this long after the data was due still leaves the block its minute.
 const LATEST_PASS_US: u64 = 20_000_000;
 /// A validator that is asked with less than this left cannot save the minute.
-const LEAST_WAIT_US: u64 = 10_000_000;
+pub(super) const LEAST_WAIT_US: u64 = 10_000_000;
+/// An error that comes sooner is an answer, and no time limit of the source's own.
+const SHORTEST_LIMIT_US: u64 = 2_000_000;
 
 /// What the node's own troubles do to a fetch. None of that time is the source's.
 pub(super) enum Progress {
@@ -19,6 +24,12 @@ pub(super) enum Progress {
     Asked,
     /// Its process has ended, so it begins anew.
     Lost,
+    /// The node has ended its process, in which it may have stood behind a call that hung.
+    Freed,
+    /// It had been given up as stuck, and has succeeded after this long.
+    Returned {
+        took_us: u64,
+    },
 }
 
 /// Blocks with the same salt share none, or one shard could hold up another's.
@@ -37,13 +48,15 @@ pub(super) struct Need {
     is_worth_hedging: bool,
     /// More have run it than it takes to back it.
     is_to_be_had: bool,
-    /// Since when it has been wanted.
-    wanted_us: Option<u64>,
+    pub turn: Turn,
+    logged_us: u64,
     /// For how long the source has been tried. A block that only waits for a place is not missing.
     tried_us: Option<u64>,
     is_held_up: bool,
-    /// Its shard has had more fetches than places in that time.
-    was_crowded: bool,
+    /// Those since a fetch ahead of it was last served. A busy store may answer with errors.
+    own_errors: u32,
+    /// The source has ended its latest try before that had its share.
+    pub was_cut_short: bool,
     rests_until_us: u64,
     /// When a try last failed, once there have been enough to give up after.
     exhausted_us: Option<u64>,
@@ -60,9 +73,21 @@ pub(super) enum State {
     Held,
 }
 
+impl State {
+    pub fn began_us(self) -> Option<u64> {
+        if let Self::Fetching { began_us } = self { Some(began_us) } else { None }
+    }
+}
+
 impl Need {
-    pub fn let_pass(&mut self, time_us: u64) {
-        self.tried_us = self.tried_us.map(|us| if self.is_held_up { us } else { us + time_us });
+    /// With so many fetches under way.
+    pub fn let_pass(&mut self, time_us: u64, under_way: ByLine<usize>) {
+        let Some(tried_us) = self.tried_us.as_mut().filter(|_| !self.is_held_up) else { return };
+        *tried_us += time_us;
+        self.turn.owed_us = self.turn.owed_us.saturating_sub(time_us);
+        if self.has_place() {
+            self.turn.share(time_us, under_way);
+        }
     }
 
     pub fn follow(&mut self, ledger: &Ledger, open: &OpenBlock, me: ValidatorId) {
@@ -75,7 +100,7 @@ impl Need {
             self.rests_until_us = 0;
         }
         self.is_to_be_had = holders.len() > rules.backers.into();
-        self.holders = holders;
+        (self.holders, self.logged_us) = (holders, open.logged_us);
         // Every idle lane is invited to a block that has no answer (W9). Its seats may be dead. But if
         // a slow producer is the cause, a fetch by each would slow it until none got the data.
         let is_stalled = ledger.now_us() >= open.logged_us + STALLED_AFTER_US;
@@ -104,34 +129,61 @@ impl Need {
             return false;
         }
         if !self.is_wanted_for(duty) {
-            (self.wanted_us, self.tried_us) = (None, None);
+            (self.turn, self.tried_us) = (Turn::default(), None);
             return false;
         }
-        let wanted_us = *self.wanted_us.get_or_insert(now_us);
+        let wanted_us = *self.turn.wanted_us.get_or_insert(now_us);
         if now_us < self.rests_until_us {
             return false;
         }
-        self.is_held_up = !(is_free && shard.try_take(wanted_us, now_us));
+        self.is_held_up = !(is_free && shard.try_take(duty, wanted_us, now_us));
         if !self.is_held_up {
-            self.was_crowded &= self.tried_us.is_some();
+            self.turn.begun_us.get_or_insert(now_us);
             self.tried_us.get_or_insert(0);
             self.state = State::Fetching { began_us: now_us };
         }
         !self.is_held_up
     }
 
-    pub fn note_progress(&mut self, progress: Progress) {
+    pub fn note_progress(&mut self, progress: Progress, shard: &Shard, now_us: u64) {
+        self.is_held_up = !matches!(progress, Progress::Asked);
         match progress {
-            Progress::HeldUp => self.is_held_up = true,
-            Progress::Asked => self.is_held_up = false,
-            Progress::Lost => (self.tried_us, self.is_held_up) = (Some(0), true),
+            Progress::HeldUp | Progress::Asked | Progress::Returned { .. } => return,
+            Progress::Lost => self.tried_us = Some(0),
+            // An outage of the store looks the same, so its tries do count.
+            Progress::Freed => self.owe_a_try(shard, now_us),
+        }
+        self.turn.lose_shares();
+    }
+
+    /// At the back of any queue.
+    fn owe_a_try(&mut self, shard: &Shard, now_us: u64) {
+        self.turn.begun_us = Some(now_us);
+        let try_us = (shard.latest_fetch_us * 3 / 2).clamp(LEAST_WAIT_US, DATA_DUE_US);
+        (self.turn.owed_us, self.turn.is_overtaken) = (self.turn.owed_us.max(try_us), false);
+    }
+
+    pub fn note_served(&mut self, served: &Turn, took_us: u64, is_of_its_shard: bool) {
+        if self.turn.wanted_us.is_some() && self.turn.note_served(served, took_us, is_of_its_shard)
+        {
+            (self.own_errors, self.exhausted_us) = (0, None);
         }
     }
 
-    pub fn note_error(&mut self, now_us: u64) {
+    pub fn note_error(&mut self, took_us: u64, shard: &mut Shard, now_us: u64) {
         self.rests_until_us = now_us + back_off_us(self.errors);
-        self.errors += 1;
-        self.exhausted_us = (self.errors >= FEWEST_TRIES).then_some(now_us);
+        (self.errors, self.own_errors) = (self.errors + 1, self.own_errors + 1);
+        let may_be_a_limit = took_us >= SHORTEST_LIMIT_US.max(shard.latest_fetch_us * 3 / 4);
+        let due_us = if shard.has_a_backlog() { MINUTE_US } else { 0 };
+        self.was_cut_short = may_be_a_limit && self.lacks_its_share(due_us, now_us).contains(&true);
+        if self.was_cut_short {
+            shard.note_cut_short(now_us);
+            self.owe_a_try(shard, now_us);
+        }
+        if self.was_cut_short || !self.turn.has_yardstick() {
+            self.turn.lose_shares();
+        }
+        self.exhausted_us = (self.own_errors >= FEWEST_TRIES).then_some(now_us);
     }
 
     /// The copy may have been lost or damaged, and the source then has its whole time again.
@@ -139,57 +191,72 @@ impl Need {
         self.is_doubted = true;
         if self.state == State::Held {
             (self.state, self.errors) = (State::Lacking, 0);
-            self.forget_tries();
+            (self.turn, self.tried_us) = (Turn::default(), None);
+            (self.own_errors, self.exhausted_us) = (0, None);
         }
     }
 
-    fn forget_tries(&mut self) {
-        (self.wanted_us, self.tried_us, self.exhausted_us) = (None, None, None);
+    /// Whether the crowd on each line would explain why it has had no answer.
+    pub fn is_crowded(&self, now_us: u64) -> ByLine<bool> {
+        let is_trying = match self.state {
+            State::Fetching { .. } => true,
+            State::Lacking => self.was_cut_short,
+            State::Cancelled | State::Held => false,
+        };
+        self.lacks_its_share(DATA_DUE_US + LATEST_PASS_US, now_us).map(|lacks| lacks && is_trying)
     }
 
-    /// Whether the validator may say that it lacks the data. If its own fetches may have swamped a source
-    /// that works, the tries so far are forgotten instead.
-    pub fn gives_up(
-        &mut self,
+    /// From the age of `due_us`, a further wait would cost the block its minute.
+    fn lacks_its_share(&self, due_us: u64, now_us: u64) -> ByLine<bool> {
+        self.turn
+            .lacks_its_share((due_us..MINUTE_US).contains(&now_us.saturating_sub(self.logged_us)))
+    }
+
+    /// Whether the source has answered often enough, and late enough, that it lacks the data.
+    pub fn is_exhausted(&self, duty: &Duty, height_us: u64) -> bool {
+        self.exhausted_us.is_some_and(|at_us| duty.logged_us < overdue_before_us(at_us, height_us))
+    }
+
+    pub fn has_had_its_time(
+        &self,
         duty: &Duty,
-        shard: &mut Shard,
         now_us: u64,
         height_us: u64,
+        shard: &Shard,
     ) -> bool {
-        self.was_crowded |= self.has_place() && shard.is_crowded();
-        if !self.has_had_its_time(duty, height_us, shard.latest_fetch_us) {
-            return false;
-        }
-        shard.is_being_served &= self.was_crowded;
-        let is_excused = shard.is_being_served;
-        if is_excused {
-            shard.note_swamping(now_us);
-            self.forget_tries();
-        }
-        !is_excused
-    }
-
-    fn has_had_its_time(&self, duty: &Duty, height_us: u64, usual_us: u64) -> bool {
         let due_us = data_due_us(height_us);
         // Those who stand in for the dead are asked late, and a missing block needs their passes too.
         // That, or slow heights, cuts the wait short only if it saves the minute, and nothing says that
         // the data will come.
         let last_us = duty.logged_us + due_us + LATEST_PASS_US;
-        let left_us = last_us.saturating_sub(self.wanted_us.unwrap_or(0));
+        let left_us = last_us.saturating_sub(self.turn.wanted_us.unwrap_or(0));
         let may_hurry = left_us >= LEAST_WAIT_US && !self.is_to_be_had;
         let wait_us = if may_hurry {
-            left_us.min(due_us).max(usual_us * 3 / 2).min(DATA_DUE_US)
+            left_us.min(due_us).max(shard.latest_fetch_us * 3 / 2).min(DATA_DUE_US)
         } else {
             DATA_DUE_US
         };
-        let was_overdue = |at_us| duty.logged_us < overdue_before_us(at_us, height_us);
-        self.state != State::Held
-            && (self.tried_us >= Some(wait_us) || self.exhausted_us.is_some_and(was_overdue))
+        let saves_the_minute = (last_us..duty.logged_us + MINUTE_US).contains(&now_us);
+        self.tried_us >= Some(wait_us)
+            && (self.turn.owed_us == 0
+                || self.turn.is_left_behind()
+                || ((self.turn.is_overtaken || shard.is_down()) && may_hurry && saves_the_minute))
+    }
+
+    /// Whether all its time may have gone to a wait for a lock, after which a little more would do.
+    pub fn may_be_jammed(&self, shard: &Shard) -> bool {
+        self.tried_us >= Some(DATA_DUE_US)
+            && shard.latest_fetch_us < LEAST_WAIT_US
+            && !shard.is_down()
     }
 
     /// Whether others have run it, while it was wanted here in vain.
     pub fn is_missed(&self) -> bool {
-        self.wanted_us.is_some() && !self.holders.is_empty()
+        self.turn.wanted_us.is_some() && !self.holders.is_empty()
+    }
+
+    pub fn is_being_tried(&self) -> bool {
+        self.state != State::Held && self.turn.begun_us.is_some()
     }
 
     pub fn has_place(&self) -> bool {

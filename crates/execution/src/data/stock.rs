@@ -1,8 +1,10 @@
 //! Which data a validator fetches next, when it stops waiting for some, and when some may go.
 
 use super::{
+    jam::Jam,
     need::{Need, Progress, State},
     places::Places,
+    turn::Turn,
 };
 use crate::{Fault, LaneFigures, job::DATA_DUE_US, team::SILENCES_SHOWN};
 use lattice_ledger::Ledger;
@@ -37,6 +39,7 @@ pub(super) struct Stock {
     kept: BTreeMap<Digest, Option<u64>>,
     releasing: Option<Digest>,
     drought: Drought,
+    jam: Jam,
     figures: LaneFigures,
 }
 
@@ -66,6 +69,7 @@ impl Stock {
         for duty in &agenda.duties {
             self.needs.entry(duty.reference).or_default().salt = duty.block.salt;
         }
+        self.count_places();
         // A lost batch can take the log's time back.
         let (now_us, drought) = (self.now_us.max(ledger.now_us()), &mut self.drought);
         self.needs.retain(|block, need| {
@@ -76,7 +80,7 @@ impl Stock {
             if need.state == State::Held {
                 return need.has_duty || need.is_open;
             }
-            need.let_pass(now_us - self.now_us);
+            need.let_pass(now_us - self.now_us, self.places.taken(block.shard));
             open.into_iter().for_each(|open| need.follow(ledger, open, self.me));
             if had_duty && !need.has_duty && need.is_missed() {
                 drought.misses += 1;
@@ -109,33 +113,88 @@ impl Stock {
     }
 
     pub fn note_progress(&mut self, block: BlockRef, progress: Progress) {
+        if let Progress::Returned { took_us } = progress {
+            return self.note_served(block, &Turn::since(self.now_us.saturating_sub(took_us)), 0);
+        }
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
-        need.note_progress(progress);
+        need.note_progress(progress, self.places.of(block.shard), self.now_us);
     }
 
     pub fn note_fetch(&mut self, block: BlockRef, outcome: Result<(), String>, time_us: u64) {
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
-        match (outcome, std::mem::take(&mut need.state)) {
-            (Ok(()), state) => {
+        let (state, shard) = (std::mem::take(&mut need.state), self.places.of(block.shard));
+        let took_us = state.began_us().map(|began_us| self.now_us - began_us);
+        match (outcome, took_us) {
+            (Ok(()), _) => {
                 // A second fetch mostly finds the copy there, and shows no speed.
-                if let (State::Fetching { began_us }, false) = (state, need.is_doubted) {
-                    self.places.of(block.shard).note_success(began_us, self.now_us);
-                }
+                let (took_us, turn) = (took_us.filter(|_| !need.is_doubted), need.turn);
                 (need.state, need.is_doubted, self.drought) = (State::Held, false, <_>::default());
                 self.figures.fetched += 1;
                 self.figures.fetch_us += time_us;
+                let Some(took_us) = took_us else {
+                    return self.note_served(
+                        block,
+                        &Turn::since(turn.wanted_us.unwrap_or(self.now_us)),
+                        0,
+                    );
+                };
+                let was_held = self.jam.may_have_held(self.now_us - took_us);
+                shard.note_success(if was_held { shard.latest_fetch_us } else { took_us });
+                self.note_served(block, &turn, took_us);
             }
-            (Err(_), State::Cancelled) => {}
-            (Err(error), _) => {
+            (Err(_), None) => {}
+            (Err(error), Some(took_us)) => {
                 if need.errors == 0 {
                     let BlockRef { shard, slot, .. } = block;
                     tracing::warn!(shard, slot, %error, "could not fetch a block's data");
                 }
-                need.note_error(self.now_us);
+                need.note_error(took_us, shard, self.now_us);
                 self.drought.has_failed |= self.drought.is_trial(block);
                 self.figures.fetch_errors += 1;
             }
         }
+    }
+
+    /// One that no block needed has still had a turn. With no time, it is no measure for the others.
+    fn note_served(&mut self, block: BlockRef, turn: &Turn, took_us: u64) {
+        self.jam.end_silence(self.now_us);
+        for (other, need) in &mut self.needs {
+            need.note_served(turn, took_us, other.shard == block.shard);
+        }
+    }
+
+    /// Whether a try that has lasted for [`LONGEST_FETCH`](super::LONGEST_FETCH) is to be made anew. One that
+    /// awaits its turn would lose that. Only the oldest is, since it may be what holds up the others.
+    pub fn times_out(&mut self, block: BlockRef) -> bool {
+        let tries = self.needs.iter().filter_map(|(&it, need)| Some((need.state.began_us()?, it)));
+        tries.min().is_some_and(|(_, oldest)| oldest == block)
+            && self.needs[&block].turn.owed_us == 0
+            && !self.is_in_a_crowd(block)
+            && self.jam.try_ending_a_fetch(self.now_us)
+    }
+
+    /// With itself.
+    fn ahead_of(&self, block: BlockRef) -> impl Iterator<Item = (&BlockRef, &Need)> {
+        let begun_us = self.needs[&block].turn.begun_us;
+        self.needs.iter().filter(move |(_, it)| it.is_being_tried() && it.turn.begun_us <= begun_us)
+    }
+
+    /// Whether it, or one ahead of it, has yet to get its share of a line that they may have in common.
+    fn is_in_a_crowd(&self, block: BlockRef) -> bool {
+        let turn = self.needs[&block].turn;
+        let cut_short = self.needs.iter().filter(|(it, need)| {
+            it.shard == block.shard && need.was_cut_short && !turn.has_yardstick()
+        });
+        self.ahead_of(block).chain(cut_short).any(|(&other, need)| {
+            let [on_its_own, on_the_nodes] = need.is_crowded(self.now_us);
+            (on_its_own && other.shard == block.shard)
+                || (on_the_nodes && (other == block || !turn.is_overtaken))
+        })
+    }
+
+    fn count_places(&mut self) {
+        let under_way = self.needs.iter().filter(|(_, need)| need.has_place());
+        self.places.count(under_way.map(|(block, _)| block.shard));
     }
 
     pub fn note_release(&mut self) {
@@ -146,7 +205,9 @@ impl Stock {
     pub fn actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
         self.cancel(&mut actions);
-        // First, so that fetches which have swamped the source do not all begin again.
+        if !self.needs.values().any(Need::is_being_tried) {
+            self.jam.end_silence(self.now_us);
+        }
         self.pass_on_the_hopeless(&mut actions);
         self.begin(&mut actions);
         if self.releasing.is_none() {
@@ -168,11 +229,13 @@ impl Stock {
     }
 
     fn begin(&mut self, actions: &mut Vec<Action>) {
-        let under_way = self.needs.iter().filter(|(_, need)| need.has_place());
-        self.places.count(under_way.map(|(block, _)| block.shard));
+        self.count_places();
         // Blocks that keep failing must not keep their shard's others from a first try.
         let mut duties = Vec::from_iter(&self.agenda.duties);
-        duties.sort_by_key(|duty| self.needs[&duty.reference].errors);
+        duties.sort_by_key(|duty| {
+            let need = &self.needs[&duty.reference];
+            if need.was_cut_short { 0 } else { need.errors }
+        });
         for duty in duties {
             let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
             let is_free = self.releasing != Some(need.salt);
@@ -182,25 +245,36 @@ impl Stock {
                 actions.push(Action::Fetch { block: duty.block, holders });
             }
         }
-        self.places.forget_ended_backlogs(self.now_us);
+        self.places.forget_ended_backlogs();
     }
 
     fn pass_on_the_hopeless(&mut self, actions: &mut Vec<Action>) {
+        let (now_us, height_us) = (self.now_us, self.agenda.height_us);
         // No one waits for a head start.
         for duty in self.agenda.duties.iter().filter(|duty| duty.kind != DutyKind::HeadStart) {
-            let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
+            let need = &self.needs[&duty.reference];
             // A block that it has read needs the data only if a lane has to run it again.
             let is_awaited = need.is_open && (duty.logged.is_none() || need.is_doubted);
-            let shard = self.places.of(duty.block.shard);
-            if is_awaited
-                && !need.has_passed
-                && need.gives_up(duty, shard, self.now_us, self.agenda.height_us)
-            {
+            if !is_awaited || need.has_passed || need.state == State::Held {
+                continue;
+            }
+            let shard = *self.places.of(duty.block.shard);
+            let has_had_its_turn = need.has_had_its_time(duty, now_us, height_us, &shard)
+                && !self.is_in_a_crowd(duty.reference)
+                && (self.jam.is_ruled_out(now_us)
+                    || !need.may_be_jammed(&shard)
+                    || self.ahead_of(duty.reference).count() == 1);
+            if has_had_its_turn || need.is_exhausted(duty, height_us) {
+                let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
                 let BlockRef { shard, slot, .. } = duty.reference;
                 tracing::warn!(shard, slot, "passing on a block, since its data has not come");
                 need.has_passed = true;
                 self.figures.withheld += 1;
                 actions.push(Action::Pass(duty.reference));
+                if self.places.of(shard).note_pass(now_us) {
+                    let others = self.needs.iter_mut().filter(|(it, _)| it.shard == shard);
+                    others.for_each(|(_, need)| need.turn.forget_yardsticks());
+                }
             }
         }
     }

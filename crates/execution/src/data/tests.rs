@@ -20,6 +20,17 @@ enum Store {
     /// It serves the first four slots, and hangs on the rest.
     FallingSilent(u64),
     Hanging,
+    /// Like [`Self::SharingALine`], behind a source that ends each try after `limit_s`.
+    Impatient {
+        each_s: u64,
+        limit_s: u64,
+    },
+    /// It hangs on shard 0, and is distant for the others.
+    LackingAShard(u64),
+    /// It serves in turn, a second each, and hangs on the third block of shard 0.
+    JammedByOne,
+    /// Like [`Self::SharingALine`], but that is the most, and blocks have all sizes.
+    SharingUnevenly(u64),
     /// With the requests that it serves in a second, side by side or in turn.
     NarrowLine(u64),
     FewThreads(usize),
@@ -37,20 +48,34 @@ struct Request {
 impl Store {
     fn hangs_on(self, block: BlockRef) -> bool {
         matches!((self, block.slot), (Self::Hanging, _) | (Self::FallingSilent(_), 4..))
+            || matches!((self, block.shard), (Self::LackingAShard(_), 0))
+            || (self, block.shard, block.slot) == (Self::JammedByOne, 0, 2)
+    }
+
+    fn size_of(self, block: BlockRef) -> f64 {
+        let is_even = !matches!(self, Self::SharingUnevenly(_));
+        if is_even { 1.0 } else { (f64::from(block.digest.0[0]) + 1.0) / 256.0 }
     }
 
     fn serve_for_a_second(self, requests: &mut [Request]) {
         let count = requests.len() as u64;
         let (at_once, each_s) = match self {
-            Self::Distant(each_s) | Self::FallingSilent(each_s) => (usize::MAX, each_s as f64),
+            Self::Distant(each_s) | Self::FallingSilent(each_s) | Self::LackingAShard(each_s) => {
+                (usize::MAX, each_s as f64)
+            }
             Self::InTurn(each_s) => (1, each_s as f64),
-            Self::SharingALine(each_s) => (usize::MAX, (each_s * count) as f64),
+            Self::SharingALine(each_s)
+            | Self::SharingUnevenly(each_s)
+            | Self::Impatient { each_s, .. } => (usize::MAX, (each_s * count) as f64),
             Self::Hanging => (0, 0.0),
+            Self::JammedByOne => {
+                (requests.iter().take(1).filter(|it| !self.hangs_on(it.block)).count(), 1.0)
+            }
             Self::NarrowLine(rate) => (usize::MAX, count as f64 / rate as f64),
             Self::FewThreads(threads) => (threads, 1.0),
         };
         let served = requests.iter_mut().filter(|it| !self.hangs_on(it.block)).take(at_once);
-        served.for_each(|it| it.served += 1.000_001 / each_s);
+        served.for_each(|it| it.served += 1.000_001 / each_s / self.size_of(it.block));
     }
 }
 
@@ -76,7 +101,7 @@ fn longest_wait_among_s(
     let mut entries = Vec::new();
     let mut validators = Vec::from_iter(living.map(|id| (id, Stock::new(id), Vec::new())));
     let (mut open, mut longest_s) = (Vec::new(), 0);
-    for now_s in 0..600 {
+    for now_s in 0..2000 {
         open.extend(blocks(now_s).into_iter().filter(|_| now_s < seconds).map(|it| (it, now_s)));
         let waited =
             open.iter().map(|&(block, since_s)| (signed(block), (now_s - since_s) * 1_000_000));
@@ -99,14 +124,15 @@ fn longest_wait_among_s(
         for (id, stock, requests) in &mut validators {
             stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
             store.serve_for_a_second(requests);
-            for ended in requests.extract_if(.., |it| it.served >= 1.0 || now_s >= it.began_s + 30)
-            {
-                stock.note_fetch(
-                    ended.block,
-                    (ended.served >= 1.0).then_some(()).ok_or("late".into()),
-                    0,
-                );
+            for ended in requests.extract_if(.., |it| it.served >= 1.0) {
+                stock.note_fetch(ended.block, Ok(()), 0);
             }
+            requests.retain(|it| {
+                let age_s = now_s - it.began_s;
+                let is_late = matches!(store, Store::Impatient { limit_s, .. } if age_s >= limit_s)
+                    || (age_s >= 30 && stock.times_out(it.block));
+                is_late.then(|| stock.note_fetch(it.block, Err("late".into()), 0)).is_none()
+            });
             for action in stock.actions() {
                 match action {
                     Action::Fetch { block, .. } => requests.push(Request {
@@ -175,10 +201,8 @@ fn a_store_whose_requests_slow_each_other_delays_a_burst_and_loses_none_of_it() 
     }
 }
 
-/// Until its first answer, it looks like one that hangs.
 #[test]
-#[should_panic(expected = "a good block is passed on")]
-fn known_issue_nor_does_one_that_needs_over_20_s_for_its_first_four() {
+fn nor_does_one_that_needs_over_20_s_for_its_first_four() {
     for (each_s, count) in (6..=7).flat_map(|each_s| [4, 5, 12, 20, 30].map(|it| (each_s, it))) {
         for store in [Store::InTurn(each_s), Store::SharingALine(each_s)] {
             let wait_s = after_a_burst_s(store, count);
@@ -187,21 +211,44 @@ fn known_issue_nor_does_one_that_needs_over_20_s_for_its_first_four() {
     }
 }
 
-/// It has not answered by the time at which a store that hangs must have its blocks passed on.
 #[test]
-#[should_panic(expected = "a good block is passed on")]
-fn known_issue_nor_does_one_that_needs_over_8_s_for_a_single_request() {
-    after_a_burst_s(Store::SharingALine(15), 20);
+fn nor_does_one_that_needs_over_8_s_for_a_single_request() {
+    (8..=15).for_each(|each_s| _ = after_a_burst_s(Store::SharingALine(each_s), 20));
+    (8..=29).for_each(|each_s| _ = after_a_burst_s(Store::InTurn(each_s), 8));
 }
 
-/// The outage is taken for swamping, so the rest get their time anew, four at once.
 #[test]
-#[should_panic(expected = "FallingSilent(2): ")]
-fn known_issue_a_store_that_falls_silent_within_a_burst_makes_no_verdict_late() {
-    for store in (1..=26).map(Store::FallingSilent) {
+fn nor_do_blocks_of_all_sizes() {
+    (1..=6).for_each(|most_s| _ = after_a_burst_s(Store::SharingUnevenly(most_s), 40));
+}
+
+#[test]
+fn nor_does_a_source_with_a_time_limit_of_its_own() {
+    for (each_s, limit_s) in (1..=7).flat_map(|each_s| [(each_s, 10), (2 * each_s, 30)]) {
+        after_a_burst_s(Store::Impatient { each_s, limit_s }, 20);
+    }
+}
+
+#[test]
+fn the_ledger_waits_for_a_backlog_that_takes_over_five_minutes() {
+    assert!(after_a_burst_s(Store::InTurn(20), 40) > 300);
+}
+
+#[test]
+fn a_store_that_falls_silent_within_a_burst_makes_no_verdict_late() {
+    for store in (1..=13).map(Store::FallingSilent) {
         let wait_s = after_a_burst_s(store, 12);
         assert!(wait_s < 60, "{store:?}: {wait_s} s");
     }
+}
+
+/// For as long, it looks like one whose requests share a line.
+#[test]
+#[should_panic(expected = "a block is late")]
+fn known_issue_a_store_that_falls_silent_after_slow_answers_makes_no_verdict_late() {
+    let wait_s = (14..=26).map(|it| after_a_burst_s(Store::FallingSilent(it), 12)).max().unwrap();
+    assert!(wait_s < 90, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a block is late: {wait_s} s");
 }
 
 fn among_a_hundred_s(store: Store, checkers: u16, dead: ValidatorId) -> u64 {
@@ -260,18 +307,22 @@ fn so_they_do_on_a_very_slow_one_that_falls_silent() {
     assert!(wait_s < 60, "a block is late: {wait_s} s");
 }
 
-/// Each shard is judged by itself, and no single one has swamped the store.
 #[test]
-#[should_panic(expected = "a good block is passed on")]
-fn known_issue_forty_shards_that_overload_one_store_lose_no_block() {
+fn forty_shards_that_overload_one_store_lose_no_block() {
     for store in [Store::NarrowLine(5), Store::FewThreads(4), Store::FewThreads(3)] {
         assert!(among_forty_shards_s(store) > 60, "{store:?} is not overloaded");
     }
 }
 
-/// Even without passes the ledger would give them up, since the door does not know of the store.
+#[test]
+fn nor_do_they_if_their_backlog_takes_over_five_minutes() {
+    among_forty_shards_s(Store::FewThreads(2));
+    among_forty_shards_s(Store::NarrowLine(2));
+}
+
+/// A line that is overloaded sevenfold from the start answers nothing for over 30 s, like one that is cut.
 #[test]
 #[should_panic(expected = "a good block is passed on")]
-fn known_issue_nor_do_they_if_their_backlog_takes_over_five_minutes() {
-    among_forty_shards_s(Store::FewThreads(2));
+fn known_issue_a_line_that_is_swamped_before_its_first_answer_loses_no_block() {
+    among_forty_shards_s(Store::NarrowLine(1));
 }

@@ -250,11 +250,13 @@ fn a_block_without_answers_does_not_send_everyone_to_its_producer() {
 
 #[test]
 fn hanging_sources_take_few_places_and_never_another_shards_own() {
-    for (hanging_shards, places) in [(1, 4), (12, 12 * 4)] {
+    // The first of a burst is fetched alone.
+    for (hanging_shards, places, gap_s) in [(1, 1, 0), (12, 12, 0), (1, 4, 5), (12, 12 * 4, 5)] {
         let mut me = Validator::of_four();
         me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
-        for (shard, slot) in (0..hanging_shards).flat_map(|it| (0..5).map(move |slot| (it, slot))) {
-            me.submit(block(shard, slot));
+        for slot in 0..5 {
+            (0..hanging_shards).for_each(|shard| _ = me.submit(block(shard, slot)));
+            me.wait(if slot == 0 { gap_s } else { 0 });
         }
         let _hanging = Vec::from_iter((0..places).map(|_| me.fetch()));
         me.assert_quiet();
@@ -281,15 +283,15 @@ fn it_passes_when_the_data_is_due_and_a_fetch_ends_with_its_duty() {
 #[test]
 fn a_block_that_waits_in_a_moving_line_is_not_missing() {
     let mut me = Validator::of_four();
-    let blocks = Vec::from_iter((0..5).map(|slot| me.submit(block(0, slot))));
-    let fetches = [(); 4].map(|()| me.fetch());
+    let blocks = Vec::from_iter((0..2).map(|slot| me.submit(block(0, slot))));
+    let first = me.fetch();
     me.wait(19);
-    fetches.into_iter().for_each(|fetch| me.assert_runs_after(fetch));
+    me.assert_runs_after(first);
     let _last = me.fetch();
     me.wait(29);
     me.assert_quiet();
     me.wait(1);
-    assert_eq!(me.answer(), Output::Pass(blocks[4], PassCause::Unavailable));
+    assert_eq!(me.answer(), Output::Pass(blocks[1], PassCause::Unavailable));
 }
 
 #[test]
@@ -402,14 +404,16 @@ fn a_good_block_behind_many_that_hang_is_fetched_before_it_is_due() {
     let mut me = Validator::of_four();
     me.height(100, &Vec::from_iter((0..4).map(|id| me.net.lanes(id, 64))));
     (0..40).for_each(|slot| _ = me.submit(block(0, slot)));
-    let mut fetches = Vec::from_iter((0..4).map(|_| me.fetch()));
+    let mut fetches = vec![me.fetch()];
     me.wait(19);
     me.assert_quiet();
     me.wait(1);
-    fetches.extend((4..40).map(|_| me.fetch()));
+    fetches.extend((1..40).map(|_| me.fetch()));
     me.assert_runs_after(fetches.pop().unwrap());
     // Other shards still have all their places.
-    (0..4).for_each(|slot| _ = me.submit(block(1, slot)));
+    me.submit(block(1, 0));
+    me.wait(5);
+    (1..4).for_each(|slot| _ = me.submit(block(1, slot)));
     fetches.extend((0..4).map(|_| me.fetch()));
 }
 

@@ -11,14 +11,16 @@ use super::{
 use lattice_protocol::Entry;
 use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 
-/// Like [`longest_wait_s`], but no fetch can be cancelled, and blocks are logged as they come.
+/// Like [`longest_wait_s`], but no fetch heeds its cancellation, and blocks are logged as they come.
 fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
     let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
     let mut validators = [0, 1, 2, 3]
         .map(|id| (id, Stock::new(id), Errands::default(), Vec::new(), BTreeMap::new()));
+    // Dropping one cancels its fetch.
+    let mut wishes = BTreeMap::new();
     let ((told, progress), (answered, answers)) = (mpsc::channel(), mpsc::channel());
     let (mut entries, mut open, mut longest_s) = (Vec::new(), BTreeMap::new(), 0);
-    for now_s in 0..300 {
+    for now_s in 0..600 {
         for block in blocks(now_s) {
             open.insert(block.reference(), now_s);
             entries.push(Entry::Block(signed(block)));
@@ -36,22 +38,29 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
                     Action::Fetch { block, holders } => {
                         let (told, answered) = (told.clone(), answered.clone());
                         let ((wish, cancel), reference) = (Cancel::new(), block.reference());
+                        wishes.insert((*id, reference), (wish, now_s));
                         errands.add(Errand {
                             subject: Subject { block: Some(reference), salt: block.salt },
                             call: Call::Fetch(block, holders),
                             cancel,
                             tell: Box::new(move |it| _ = told.send((reference, it))),
-                            then: Box::new(move |it| _ = answered.send((reference, it, wish))),
+                            then: Box::new(move |it| _ = answered.send((reference, it))),
                         });
                     }
-                    Action::Cancel(_) => {}
+                    Action::Cancel(block) => drop(wishes.remove(&(*id, block))),
                     Action::Pass(block) => {
-                        assert!(store.hangs_on(block), "a good block is passed on at {now_s} s");
+                        assert!(
+                            store.hangs_on(block),
+                            "a good block is passed on at {now_s} s: {store:?}"
+                        );
                         entries.push(unable(*id, block));
                     }
                     Action::Release(_) => stock.note_release(),
                 }
             }
+            wishes.retain(|&(owner, block), (_, began_s)| {
+                !(owner == *id && now_s >= *began_s + 30 && stock.times_out(block))
+            });
             let asked = errands.requests(|_| true).unwrap_or_else(|_| {
                 requests.clear();
                 errands.note_end(false);
@@ -69,7 +78,7 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
                 errands.note_outcome(calls[&(ended.block, ended.began_s)], Ok(()));
             }
             progress.try_iter().for_each(|(block, it)| stock.note_progress(block, it));
-            answers.try_iter().for_each(|(block, it, _)| stock.note_fetch(block, it.map(drop), 0));
+            answers.try_iter().for_each(|(block, it)| stock.note_fetch(block, it.map(drop), 0));
             let ready = stock.ready_agenda().duties.into_iter();
             entries.extend(ready.map(|duty| read(*id, duty.reference, valid(20))));
         }
@@ -78,23 +87,34 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
     longest_s
 }
 
-/// It looks like a call that hangs under a lock. So the source is opened again, and all tries begin anew.
+/// It looks like a call that hangs under a lock, so the source is opened again.
 #[test]
-#[should_panic(expected = "a rejection is late")]
-fn known_issue_an_outage_behind_a_blocking_client_makes_no_rejection_late() {
+fn an_outage_behind_a_blocking_client_makes_no_rejection_late() {
     let wait_s = longest_blocking_wait_s(Store::FallingSilent(1), |now_s| {
         let shards = (0..16).filter(|_| now_s % 6 == 0 && now_s < 60);
         Vec::from_iter(shards.map(|shard| block(shard, 3 + now_s as u32 / 6)))
     });
-    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
     assert!(wait_s < 60, "a rejection is late: {wait_s} s");
 }
 
-/// Fetches that have been given up keep their share of the line, so the second tries fail too.
 #[test]
-#[should_panic(expected = "a good block is passed on")]
-fn known_issue_a_blocking_client_loses_none_of_a_burst_on_a_shared_line() {
-    longest_blocking_wait_s(Store::SharingALine(5), |now_s| {
-        Vec::from_iter((0..20).filter(|_| now_s == 0).map(|slot| block(0, slot)))
-    });
+fn a_blocking_client_loses_none_of_a_burst_on_a_shared_line() {
+    for store in (1..=12).flat_map(|it| [Store::SharingALine(it), Store::InTurn(it)]) {
+        longest_blocking_wait_s(store, |now_s| {
+            Vec::from_iter((0..20).filter(|_| now_s == 0).map(|slot| block(0, slot)))
+        });
+    }
+}
+
+#[test]
+fn a_fetch_that_hangs_under_a_lock_costs_no_other_block_its_verdict_or_its_minute() {
+    for (shards, apart_s) in (1..=3).flat_map(|it| [1, 2].map(|apart_s| (it, apart_s))) {
+        let blocks = |now_s: u64| {
+            let due = (0..shards).filter(|&it| now_s < 90 && now_s % 6 == u64::from(it) * apart_s);
+            Vec::from_iter(due.map(|shard| block(shard, now_s as u32 / 6)))
+        };
+        let store = Store::JammedByOne;
+        let waits_s = [longest_blocking_wait_s(store, blocks), longest_wait_s(store, 90, blocks)];
+        assert!(waits_s.iter().all(|&it| it < 60), "{shards} shards: {waits_s:?}");
+    }
 }
