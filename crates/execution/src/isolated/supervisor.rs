@@ -144,7 +144,7 @@ impl Supervisor {
             (runs.is_empty() && wear.is_filling_up(process.data_bytes()))
                 || (has_waited && wear.may_explain_errors(self.since.elapsed()))
         };
-        !self.suspects().has_had_new_worker(block) && self.worker.as_ref().is_some_and(is_worn)
+        !self.suspects().is_new_for(block, self.since) && self.worker.as_ref().is_some_and(is_worn)
     }
 
     pub fn renew(&mut self, block: BlockRef) {
@@ -286,7 +286,7 @@ impl Supervisor {
     }
 
     fn bury(&mut self, death: &Death, under: Option<Ticket>) -> LocalError {
-        let lost = self.dismiss(blamed(under));
+        let (since, lost) = (self.since, self.dismiss(blamed(under)));
         (self.deaths, self.last_death) = (self.deaths + 1, Some(death.clone()));
         let (cause, detail) = (death.cause, death.detail.as_str());
         let Some(Ticket { run, block, has_long_calls, is_test: false }) = under else {
@@ -296,7 +296,9 @@ impl Supervisor {
         let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
         let was_alone = lost.iter().all(|&other| other == run);
-        if let Some(fatal) = self.suspects().note_death(block, death, was_alone, has_long_calls) {
+        if let Some(fatal) =
+            self.suspects().note_death(block, death, was_alone, has_long_calls, since)
+        {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
             return fatal.into();
         }

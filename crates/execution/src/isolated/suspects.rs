@@ -2,7 +2,7 @@
 
 use super::{Cause, Fatal, process::Death};
 use lattice_protocol::BlockRef;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Instant};
 
 /// Far more blocks than a lane has open.
 const REMEMBERED: usize = 1024;
@@ -15,7 +15,10 @@ struct Record {
     has_hung: bool,
     /// It, or a thread beside it, has computed past the limit.
     has_overrun: bool,
-    has_had_new_worker: bool,
+    /// When a worker first ended under it, and when one was first replaced for it. Only one that has
+    /// started since can show that wear was not the cause.
+    first_death: Option<Instant>,
+    renewal: Option<Instant>,
     finding: Option<Fatal>,
 }
 
@@ -24,7 +27,7 @@ struct Record {
 pub struct Suspects(VecDeque<(BlockRef, Record)>);
 
 impl Suspects {
-    /// A block gets a second try, and that with the worker to itself, since the memory may have
+    /// A block gets a second try, and that with a new worker to itself, since the memory may have
     /// gone to other runs, or the signal have come from outside. A hang costs too much to see twice,
     /// unless shorter calls may avoid it.
     pub fn note_death(
@@ -33,21 +36,25 @@ impl Suspects {
         &Death { cause, has_computed, .. }: &Death,
         was_alone: bool,
         had_long_calls: bool,
+        worker_since: Instant,
     ) -> Option<Fatal> {
         let record = self.update(block);
         record.deaths = record.deaths.saturating_add(1);
         record.has_hung |= cause == Cause::Hang;
         record.has_overrun |= has_computed;
+        let was_new = worker_since >= *record.first_death.get_or_insert_with(Instant::now);
         let is_to_blame = match cause {
             Cause::Hang => !(has_computed && had_long_calls),
-            Cause::Panic | Cause::Abort => record.deaths >= if was_alone { 2 } else { MOST_DEATHS },
+            Cause::Panic | Cause::Abort => {
+                record.deaths >= if was_alone && was_new { 2 } else { MOST_DEATHS }
+            }
         };
         record.finding = is_to_blame.then_some(Fatal(cause));
         record.finding
     }
 
     pub fn note_new_worker(&mut self, block: BlockRef) {
-        self.update(block).has_had_new_worker = true;
+        self.update(block).renewal.get_or_insert_with(Instant::now);
     }
 
     pub fn note_success(&mut self, block: BlockRef) {
@@ -71,8 +78,8 @@ impl Suspects {
         self.record(block).has_overrun
     }
 
-    pub fn has_had_new_worker(&self, block: BlockRef) -> bool {
-        self.record(block).has_had_new_worker
+    pub fn is_new_for(&self, block: BlockRef, worker_since: Instant) -> bool {
+        self.record(block).renewal.is_some_and(|renewal| worker_since >= renewal)
     }
 
     fn record(&self, block: BlockRef) -> Record {

@@ -84,6 +84,8 @@ pub struct Script {
     pub call_limits_us: Vec<u64>,
     /// How many of the next slices find their worker gone.
     pub restarts: u32,
+    /// How many of them end it.
+    pub crashes: u32,
     /// The slots whose blocks lack the end of their data.
     pub cut_short: Vec<u32>,
     /// How many runs its memory has room for.
@@ -193,6 +195,11 @@ impl Meter for Scripted {
         let mut script = self.0.borrow_mut();
         if take_one(&mut script.errors) {
             return Err("the disk failed".into());
+        }
+        if take_one(&mut script.crashes) {
+            script.has_no_worker = true;
+            script.losses.push(Loss { block: None, time_us: 1000 });
+            return Err(RunLost.into());
         }
         if take_one(&mut script.restarts) {
             return Err(RunLost.into());

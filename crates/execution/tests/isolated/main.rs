@@ -360,6 +360,27 @@ fn workers_start_side_by_side_and_no_lane_waits_for_one() {
     }
 }
 
+fn another_lanes_old_worker_is_no_second_opinion() {
+    let mut lanes =
+        Isolated::for_lanes(2.try_into().unwrap(), || this_program("--worker")).unwrap();
+    let await_worker = |meter: &Isolated| assert!(eventually(|| meter.clone().is_ready()));
+    lanes.iter().for_each(await_worker);
+    for meter in &mut lanes {
+        (0..5).for_each(|_| _ = execute(meter, &block(LEAKS)).unwrap());
+    }
+    let failed = block(ASKS_FOR_MEMORY).reference();
+    lanes[0].renew(failed);
+    assert!(lanes[1].may_be_worn(failed, true));
+    await_worker(&lanes[0]);
+    (0..5).for_each(|_| _ = execute(&mut lanes[0], &block(LEAKS)).unwrap());
+    assert!(!lanes[0].may_be_worn(failed, true));
+    for meter in &mut lanes {
+        assert!(execute(meter, &block(HOLDS_MEMORY)).unwrap_err().is::<RunLost>());
+    }
+    await_worker(&lanes[0]);
+    execute(&mut lanes[0], &block(HOLDS_MEMORY)).unwrap();
+}
+
 fn a_spinning_worker_and_its_helper_end_with_a_node_that_is_killed() {
     for is_stopped in [false, true] {
         let mut node = this_program("--node").stdout(Stdio::piped()).spawn().unwrap();
@@ -399,7 +420,7 @@ fn main() {
         Some("--node") => return hang_as_a_node(),
         Some("--delegating-worker") => return serve(Delegating::default).unwrap(),
         Some("--server") => return serve_units(),
-        Some(role @ ("--starved" | "--yielding" | "--interrupted" | "--paused")) => {
+        Some(role @ ("--starved" | "--yielding" | "--crowded" | "--interrupted" | "--paused")) => {
             return play(role, &env::args().nth(2).unwrap());
         }
         _ => {}
@@ -437,6 +458,8 @@ fn main() {
         a_quick_machine_outlasts_a_stall_and_its_time_is_laid_on_the_block,
         a_worker_that_has_leaked_its_memory_is_replaced_and_one_that_lacks_data_is_not,
         workers_start_side_by_side_and_no_lane_waits_for_one,
+        another_lanes_old_worker_is_no_second_opinion,
+        nor_is_losing_it_to_very_many_such,
         a_spinning_worker_and_its_helper_end_with_a_node_that_is_killed,
         data_that_keeps_ending_the_source_costs_no_other_block_even_if_the_store_is_locked,
         a_source_whose_lock_one_block_has_poisoned_is_replaced,

@@ -180,6 +180,17 @@ pub fn play(role: &str, mode: &str) {
             starve();
             assert_timed(mode, IN_THE_CALL);
         }
+        "--crowded" => {
+            pin();
+            for _ in 0..24 {
+                thread::spawn(|| {
+                    loop {
+                        thread::sleep(Duration::from_micros(50))
+                    }
+                });
+            }
+            assert_ne!(answer(mode, IN_THE_CALL, 400).1, Some(Fault::Asleep), "{mode}");
+        }
         "--yielding" => {
             pin();
             assert_asleep(mode, BEHIND_A_YIELD, 8000);
@@ -207,6 +218,12 @@ pub fn yielding_the_core_to_another_process_is_sleep() {
 pub fn losing_it_to_a_neighbour_that_keeps_waking_is_none() {
     for mode in MODES {
         assert!(start("--interrupted", mode).wait().unwrap().success(), "{mode}");
+    }
+}
+
+pub fn nor_is_losing_it_to_very_many_such() {
+    for mode in MODES {
+        assert!(start("--crowded", mode).wait().unwrap().success(), "{mode}");
     }
 }
 
