@@ -6,7 +6,10 @@
 //! waits for a core is not asleep, unless it gave that core away. Whatever stops the process
 //! stops the looks too.
 
-use crate::{Clock, procfs, yielding::Yielding};
+use crate::{
+    Clock, procfs,
+    yielding::{Yielding, is_being_robbed},
+};
 use rustix::thread::gettid;
 use std::{
     collections::HashMap,
@@ -33,6 +36,8 @@ struct Calls {
     caller: Option<i32>,
     /// Of the latest.
     asleep: Duration,
+    /// The part of that in which it only seemed to give its core away.
+    yielding: Duration,
 }
 
 fn lock(calls: &Mutex<Calls>) -> MutexGuard<'_, Calls> {
@@ -52,7 +57,7 @@ impl SleepWatch {
     pub fn begin_call(&self) {
         let mut calls = lock(&self.calls);
         let caller = Some(gettid().as_raw_pid());
-        *calls = Calls { begun: calls.begun + 1, caller, asleep: Duration::ZERO };
+        *calls = Calls { begun: calls.begun + 1, caller, ..Calls::default() };
         self.watcher.unpark();
     }
 
@@ -64,7 +69,9 @@ impl SleepWatch {
     pub fn end_call(&self) -> Duration {
         let mut calls = lock(&self.calls);
         calls.caller = None;
-        calls.asleep
+        let Calls { asleep, yielding, .. } = *calls;
+        drop(calls);
+        if !yielding.is_zero() && is_being_robbed() { asleep - yielding } else { asleep }
     }
 }
 
@@ -98,13 +105,19 @@ fn watch(watched: &Weak<Mutex<Calls>>, clock: Clock) {
             let turns = procfs::turns(process, thread);
             turns.is_some_and(|it| known.entry(thread).or_insert(Yielding::since(it)).judge(it))
         };
+        let mut has_yielder = false;
+        let mut awake = threads.iter().filter(|&&it| !procfs::is_asleep(process, it));
         let is_asleep = !threads.is_empty()
-            && threads.iter().all(|&it| procfs::is_asleep(process, it) || is_yielding(it));
+            && awake.all(|&it| {
+                has_yielder = true;
+                is_yielding(it)
+            });
         if let Some(calls) = watched.upgrade().filter(|_| is_asleep) {
             let mut calls = lock(&calls);
             // A caller that has left the call may sleep as it likes.
             if calls.begun == begun && calls.caller.is_some() {
                 calls.asleep += LOOK;
+                calls.yielding += LOOK * u32::from(has_yielder);
             }
         }
     }

@@ -2,13 +2,26 @@
 //!
 //! To the kernel both are runnable, and lose the core against their will. But beside busy neighbours
 //! a thread has long turns, and beside one that keeps waking it has most of the time. A yielder has neither.
+//! Nor has a thread beside very many that keep waking, but it has no more while it runs our own code.
 
+use crate::{procfs, thread_cpu_time};
+use rustix::thread::gettid;
 use std::time::{Duration, Instant};
 
 const TURNS: u32 = 32;
 /// A yielder's take 5 to 20 µs. A neighbour's shortest sleep leaves 60 µs.
 const TINY_TURN: Duration = Duration::from_micros(30);
 const SMALL_PART: u32 = 3;
+/// The CPU of a trial, and the most times that it may lose its core if turns are to prove anything.
+const TRIAL: (Duration, u64) = (Duration::from_millis(2), 16);
+
+/// Whether this thread has short turns even while it does not yield.
+pub(crate) fn is_being_robbed() -> bool {
+    let lost = || procfs::turns(std::process::id(), gettid().as_raw_pid()).map_or(0, |it| it.lost);
+    let (before, end) = (lost(), thread_cpu_time() + TRIAL.0);
+    while thread_cpu_time() < end {}
+    lost() > before + TRIAL.1
+}
 
 /// A thread's totals.
 #[derive(Clone, Copy)]
