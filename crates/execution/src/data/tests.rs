@@ -148,7 +148,7 @@ fn longest_wait_among_s(
                         assert!(store.hangs_on(block), "a good block is passed on at {now_s} s");
                         entries.push(unable(*id, block));
                     }
-                    Action::Release(_) => stock.note_release(),
+                    Action::Release(salt) => stock.note_release(salt),
                 }
             }
             let ready = stock.ready_agenda().duties.into_iter();
@@ -325,4 +325,15 @@ fn nor_do_they_if_their_backlog_takes_over_five_minutes() {
 #[should_panic(expected = "a good block is passed on")]
 fn known_issue_a_line_that_is_swamped_before_its_first_answer_loses_no_block() {
     among_forty_shards_s(Store::NarrowLine(1));
+}
+
+#[test]
+fn a_slow_release_does_not_hold_up_the_next() {
+    let (mut net, mut stock) = (Net::new(4, 1, 3), Stock::new(0));
+    stock.note_held(Vec::from_iter((0..40).map(|shard| block(shard, 0).salt)));
+    for _ in 0..2 {
+        net.wait(10);
+        stock.follow(&net.ledger, <_>::default());
+    }
+    assert_eq!(stock.actions().len(), 16);
 }
