@@ -103,7 +103,8 @@ impl Errands {
     }
 
     pub fn note_opening(&mut self, time: Duration) {
-        (self.health, self.opened) = (Health::new(time), self.now);
+        self.health.renew(time);
+        (self.triage.opening, self.opened) = (time, self.now);
     }
 
     pub fn note_work(&mut self, id: CallId, thread: Option<i32>) {

@@ -34,6 +34,12 @@ pub(super) struct Health {
     /// Calls that have blocked their threads past their deadlines, and have not returned yet.
     stuck: BTreeMap<CallId, Stuck>,
     signs: Signs,
+    /// A call has ended without telling of a shortage, so a new process would not be born with one.
+    has_had_enough: bool,
+    /// Those that told of a shortage as the last process ended, until each has been made in this one.
+    were_short: BTreeSet<Subject>,
+    /// Shards for whose data a new process has had no room either.
+    greedy: BTreeSet<Option<u16>>,
 }
 
 struct Stuck {
@@ -49,14 +55,23 @@ struct Signs {
     failure_after_a_panic: Option<Duration>,
     poison: Option<Duration>,
     shortage: Option<Duration>,
+    greed: Option<Duration>,
+    short: BTreeSet<Subject>,
 }
 
 impl Health {
-    pub fn new(opening: Duration) -> Self {
-        Self { opening, ..Self::default() }
+    /// For the next process.
+    pub fn renew(&mut self, opening: Duration) {
+        let Self { signs, greedy, .. } = std::mem::take(self);
+        *self = Self { opening, were_short: signs.short, greedy, ..Self::default() };
     }
 
     pub fn note_outcome(&mut self, now: Duration, subject: Subject, outcome: &Result<(), String>) {
+        let is_short = outcome.as_ref().is_err_and(|it| tells_of_a_shortage(&it.to_lowercase()));
+        self.has_had_enough |= !is_short && subject.block.is_some();
+        if self.were_short.remove(&subject) && is_short {
+            self.greedy.insert(subject.shard());
+        }
         let error = match outcome {
             Err(error) => error.to_lowercase(),
             Ok(()) if subject.block.is_none() => return,
@@ -71,7 +86,10 @@ impl Health {
         } else if is_panic {
             (self.panicked, self.signs.has_panicked) = (Some(subject), true);
         }
-        if tells_of_a_shortage(&error) {
+        if is_short && self.greedy.contains(&subject.shard()) {
+            self.signs.greed.get_or_insert(now);
+        } else if is_short && self.has_had_enough {
+            self.signs.short.insert(subject);
             self.signs.shortage.get_or_insert(now);
         }
     }
@@ -122,7 +140,12 @@ impl Health {
         let has_worked = self.fetched_at.is_some();
         let failures = [
             (lasts(self.signs.poison, SHORT_PATIENCE), "a panic has poisoned one of its locks"),
-            (has_worked && lasts(self.signs.shortage, SHORT_PATIENCE), "it lacks memory or files"),
+            (
+                lasts(self.signs.shortage, SHORT_PATIENCE)
+                    || (self.has_had_enough
+                        && lasts(self.signs.greed, patience.max(SHORT_PATIENCE))),
+                "it lacks memory or files",
+            ),
             (lasts(self.signs.failure_after_a_panic, patience), "it has failed since a panic"),
             (self.stuck.len() > MOST_STUCK, "too many of its calls have never returned"),
             (lasts(spin, patience), "a call computes on and on"),

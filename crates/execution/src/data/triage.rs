@@ -4,6 +4,9 @@
 //! All calls under way are lost with a process, and none is blamed until it has ended one by itself. So
 //! the likeliest goes first into the next process, alone. If several are as likely, half of them wait.
 //! Each is cleared once it has outlasted the age at which it was lost.
+//!
+//! Such a trial holds up all shards. Where it would be long, a call is also blamed if it was twice the
+//! only one at work.
 
 use super::call::Subject;
 use std::{
@@ -15,9 +18,14 @@ use std::{
 const REMEMBERED: usize = 4096;
 /// A suspect must last for half as long again as it had, and this much more.
 const TRIALS_MARGIN: Duration = Duration::from_secs(1);
+/// No call that is known to have been at work has a trial if it took longer to end its process.
+const LONGEST_TRIAL: Duration = Duration::from_secs(5);
+/// Nor if an opening takes longer. No other call should then have to wait for two.
+const SLOW_OPENING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Triage {
+    pub opening: Duration,
     /// In the order of their coming.
     calls: Vec<Entry>,
     /// It has the process to itself.
@@ -39,6 +47,8 @@ struct Entry {
     /// For how long a suspect must last.
     trial: Option<Duration>,
     is_owed: bool,
+    /// It alone was at work as a process ended, and has had no trial.
+    is_marked: bool,
 }
 
 impl Triage {
@@ -50,6 +60,7 @@ impl Triage {
             lost_at: None,
             trial: None,
             is_owed: false,
+            is_marked: false,
         });
     }
 
@@ -98,6 +109,20 @@ impl Triage {
     /// The process has ended by itself. A call `was_at_work` unless it was waiting at an `.await`.
     pub fn note_death(&mut self, now: Duration, was_at_work: impl Fn(Subject) -> bool) {
         self.calls.iter_mut().for_each(|call| call.trial = None);
+        let at_work =
+            self.calls.iter_mut().filter(|it| it.began.is_some() && was_at_work(it.subject));
+        if let [only] = &mut Vec::from_iter(at_work)[..]
+            && only.suspicion == 0
+            && (only.is_marked
+                || self.opening > SLOW_OPENING
+                || only.began.is_some_and(|it| now > it + LONGEST_TRIAL))
+        {
+            let (subject, is_final) = (only.subject, std::mem::replace(&mut only.is_marked, true));
+            if self.opening > SLOW_OPENING && !is_final {
+                self.resting.insert(subject.shard());
+            }
+            return self.blame(subject, is_final);
+        }
         let mut lost = Vec::from_iter(self.calls.iter_mut().filter(|it| it.began.is_some()));
         let is_repeated = lost.iter().any(|it| it.suspicion > 0);
         if let [only] = &lost[..]

@@ -208,19 +208,74 @@ fn a_shard_cannot_poison_every_new_process_first() {
     }
 }
 
-/// Until its deadline, it looks like a blocking client that waits for a slow store.
 #[test]
-#[should_panic(expected = "good blocks are overdue")]
-fn known_issue_a_fetch_that_hangs_under_a_lock_is_found_before_others_are_due() {
-    let wait_s = Story::of(Harm::HoldsALock).play().longest_wait_s;
-    assert!(wait_s < 35, "good blocks are overdue: {wait_s} s");
+fn an_abort_costs_no_minute_however_slowly_the_source_opens() {
+    for opening_s in 11..=40 {
+        let wait_s = Story { opening_s, ..Story::of(Harm::Aborts) }.play().longest_wait_s;
+        assert!(wait_s < 60, "other shards are late: {wait_s} s at {opening_s} s");
+    }
 }
 
-/// One crash may have come from outside, so it takes two to blame a block.
+#[test]
+fn nor_does_one_that_comes_after_a_long_fetch() {
+    for (harm_s, fetch_s) in (6..30).flat_map(|it| [(it, 0), (it, 18)]) {
+        let story = Story { harm_s, fetch_s, ..Story::of(Harm::Aborts) };
+        let wait_s = story.play().longest_wait_s;
+        assert!(wait_s <= 2 + 2 * fetch_s + harm_s.min(fetch_s), "{story:?}: {wait_s} s");
+    }
+}
+
+/// With a blocking client all calls are at work, so the one to blame has to end a process alone.
 #[test]
 #[should_panic(expected = "other shards are late")]
-fn known_issue_an_abort_costs_no_minute_however_slowly_the_source_opens() {
-    let wait_s = Story { opening_s: 30, ..Story::of(Harm::Aborts) }.play().longest_wait_s;
-    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
+fn known_issue_an_abort_behind_a_blocking_client_costs_no_minute_however_slow_the_source_is() {
+    let story = Story { opening_s: 30, is_blocking: true, ..Story::of(Harm::Aborts) };
+    let wait_s = story.play().longest_wait_s;
+    assert!(wait_s < 110, "it has grown worse: {wait_s} s");
     assert!(wait_s < 60, "other shards are late: {wait_s} s");
+}
+
+#[test]
+fn data_that_no_process_has_room_for_costs_only_one() {
+    let (mut errands, mut reopenings) = (Errands::default(), 0);
+    // Another shard's fetches take 8 s, and come one after another.
+    let mut other = (fetch(&mut errands, 1, 0), 0);
+    for now_s in 0..120 {
+        errands.let_pass(Duration::from_secs(1));
+        if now_s == other.1 + 8 {
+            errands.note_outcome(other.0.0, Ok(()));
+            other = (fetch(&mut errands, 1, now_s), now_s);
+        }
+        if errands.requests(|_| true).is_err() {
+            errands.note_end(false);
+            errands.note_opening(Duration::from_secs(1));
+            errands.requests(|_| true).unwrap();
+            (other.0.0, other.1, reopenings) = (errands.latest_id, now_s, reopenings + 1);
+        }
+        let (oversized, _wish) = fetch(&mut errands, 0, now_s / 30);
+        errands.note_outcome(oversized, Err("memory allocation failed".into()));
+    }
+    assert_eq!(reopenings, 1);
+}
+
+#[test]
+fn a_source_that_leaks_on_each_miss_is_replaced_though_no_fetch_has_succeeded() {
+    let mut errands = Errands::default();
+    for error in ["not found".into(), rustix::io::Errno::MFILE.to_string()] {
+        let (call, _wish) = fetch(&mut errands, 0, 0);
+        errands.note_outcome(call, Err(error));
+    }
+    errands.let_pass(Duration::from_secs(3));
+    assert_eq!(errands.requests(|_| true).err(), Some("it lacks memory or files"));
+}
+
+/// It begins at once, and is wanted until the second value is dropped.
+fn fetch(errands: &mut Errands, shard: u16, slot: u32) -> (CallId, impl Sized + use<>) {
+    let (salt, (wish, cancel)) = (Digest::default(), Cancel::new());
+    let block = Block { shard, slot, units: 0, salt, result: salt };
+    let (subject, call) =
+        (Subject { block: Some(block.reference()), salt }, Call::Fetch(block, Vec::new()));
+    errands.add(Errand { subject, call, cancel, tell: Box::new(drop), then: Box::new(drop) });
+    assert_eq!(errands.requests(|_| true).unwrap().len(), 1);
+    (errands.latest_id, wish)
 }
