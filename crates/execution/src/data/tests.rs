@@ -337,3 +337,11 @@ fn a_slow_release_does_not_hold_up_the_next() {
     }
     assert_eq!(stock.actions().len(), 16);
 }
+
+#[test]
+fn other_shards_successes_do_not_make_a_hanging_one_late() {
+    for store in [1, 9, 22].map(Store::LackingAShard) {
+        let wait_s = among_forty_shards_s(store);
+        assert!(wait_s < 60, "{store:?}: {wait_s} s");
+    }
+}
