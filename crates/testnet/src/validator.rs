@@ -99,7 +99,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let share = CpuShare::new(args.cpu_share)?;
         let clock = clock.without_io();
         let log = ExecutionLog::open(&args.run, me)?;
-        let (worker, lane) = conduct::spawn(plan.clone(), me, share, clock.clone(), sender, log)?;
+        let backers = conduct::Backers::sharing(&args.run)?;
+        let (worker, lane) =
+            conduct::spawn(plan.clone(), me, share, clock.clone(), sender, log, backers)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);

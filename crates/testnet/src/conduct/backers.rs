@@ -4,6 +4,7 @@
 //! planner asks for more of them. They are seated together, from the order, when it is logged.
 //! The planner may go on to ask everyone. If all then lied, they would accept it alone.
 
+use super::roll::Roll;
 use crate::{
     plan::{Plan, PlannedBlock, Truth},
     scenario::{Event, Kind},
@@ -12,14 +13,20 @@ use lattice_ledger::{Ledger, OpenBlock, accepting_margin};
 use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use std::{
     collections::BTreeMap,
-    sync::{Arc, RwLock},
+    io,
+    path::Path,
+    sync::{Arc, Mutex, RwLock},
 };
 
 const UNPOISONED: &str = "nothing panics under this lock";
 
 /// At most one list for each of the plan's blocks. Clones share them.
 #[derive(Clone, Default)]
-pub struct Backers(Arc<RwLock<BTreeMap<BlockRef, Gang>>>);
+pub struct Backers {
+    gangs: Arc<RwLock<BTreeMap<BlockRef, Gang>>>,
+    /// A simulation needs none, since all its validators share the gangs.
+    roll: Option<Arc<Mutex<Roll>>>,
+}
 
 /// The liars for one block, along its order.
 struct Gang {
@@ -29,6 +36,11 @@ struct Gang {
 }
 
 impl Backers {
+    /// For one of the processes that have this run folder.
+    pub fn sharing(folder: &Path) -> io::Result<Self> {
+        Ok(Self { roll: Some(Arc::new(Roll::open(folder)?.into())), ..Self::default() })
+    }
+
     /// For a block that has no gang of its own: no more than may be faulty, and too few for the margin.
     fn most(rules: &Rules) -> usize {
         let spare = rules.faulty();
@@ -41,15 +53,22 @@ impl Backers {
             let planned = plan.block(open.block.shard, open.block.slot);
             if let Some(block) = planned.filter(|block| block.truth != Truth::Good) {
                 let seat = || gang(plan, block, ledger, open);
-                self.0.write().expect(UNPOISONED).entry(open.reference).or_insert_with(seat);
+                self.gangs.write().expect(UNPOISONED).entry(open.reference).or_insert_with(seat);
             }
         }
     }
 
     pub(super) fn vouches(&self, validator: ValidatorId, block: &BlockRef, is_asked: bool) -> bool {
-        self.0.read().expect(UNPOISONED).get(block).is_some_and(|Gang { willing, seated }| {
+        self.gangs.read().expect(UNPOISONED).get(block).is_some_and(|Gang { willing, seated }| {
             willing[..if is_asked { willing.len() } else { *seated }].contains(&validator)
         })
+    }
+
+    /// Whether the liars whom other processes chose leave room for this one.
+    pub(super) fn admit(&self, validator: ValidatorId, block: &BlockRef) -> bool {
+        let room = self.gangs.read().expect(UNPOISONED).get(block).map_or(0, |it| it.willing.len());
+        (self.roll.as_ref())
+            .is_none_or(|roll| roll.lock().expect(UNPOISONED).rank(validator, block) < room)
     }
 
     /// Such a liar may be benched at any moment, and its objection would then never count.
@@ -101,4 +120,30 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
         .or_else(|| order.with_margin(open.backing_margin, will_vouch))
         .unwrap_or_default();
     Gang { seated: front.iter().filter(|id| willing.contains(id)).count(), willing }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Digest;
+
+    /// Validator 7 vouches and is then benched, so a process that starts later chooses 1 instead.
+    #[test]
+    fn processes_that_choose_different_gangs_lie_no_more_than_one_gang() {
+        let folder = tempfile::tempdir().unwrap();
+        let lies = |validator, slot, willing: [ValidatorId; 4]| {
+            let block = BlockRef { shard: 0, slot, digest: Digest::default() };
+            let process = Backers::sharing(folder.path()).unwrap();
+            let gang = Gang { willing: willing.into(), seated: 4 };
+            process.gangs.write().unwrap().insert(block, gang);
+            process.vouches(validator, &block, false) && process.admit(validator, &block)
+        };
+        let (before, after) = ([4, 7, 3, 2], [4, 3, 2, 1]);
+        assert!(
+            [4, 4, 7, 3, 2].into_iter().all(|id| lies(id, 9, before)),
+            "a restart takes no room"
+        );
+        assert_eq!(after.map(|id| lies(id, 9, after)), [true, true, true, false]);
+        assert_eq!(after.map(|id| lies(id, 10, after)), [true; 4]);
+    }
 }

@@ -42,7 +42,9 @@ pub const EXECUTIONS: &str = "executions.jsonl";
 /// The entries of the heights that they have noted, and what they sent and received each second.
 pub const HEIGHTS: &str = "heights.jsonl";
 pub const TRAFFIC: &str = "traffic.jsonl";
-const ALL: [&str; 18] = [
+/// Who among them has offered to back each bad block.
+pub const BACKERS: &str = "backers.jsonl";
+const ALL: [&str; 19] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -61,6 +63,7 @@ const ALL: [&str; 18] = [
     EXECUTIONS,
     HEIGHTS,
     TRAFFIC,
+    BACKERS,
 ];
 
 const FORMAT: u32 = 1;

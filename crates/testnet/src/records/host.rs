@@ -63,7 +63,7 @@ impl SharedLog {
 }
 
 /// A validator may be in the middle of the last line, or have lost power in any other.
-fn whole_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+pub(crate) fn whole_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     if !path.exists() {
         return Ok(Vec::new());
     }
