@@ -147,7 +147,14 @@ impl Survey {
             let heard = match status.wait? {
                 Wait::Quorum { answered, .. } => answered,
                 Wait::Intact { silent, .. } => u64::from(status.rules.validators).saturating_sub(silent),
-                _ => return None,
+                Wait::Key { era } => {
+                    return Some(format!(
+                        "{node} lacks its seat or its key in era {era}, so it has not heard what the \
+                         validators have made since: use a folder of theirs"
+                    ));
+                }
+                // Such a node has heard a quorum, or is among the other doubts.
+                Wait::History { .. } | Wait::Handovers { .. } | Wait::Hold { .. } => return None,
             };
             (heard < up).then(|| {
                 format!(
