@@ -92,24 +92,28 @@ pub(crate) fn certificates_in(
 
 fn read(genesis: &Committee, disk: Arc<dyn Disk>) -> Result<Vec<Record>, NodeError> {
     let journal = Journaled::read(&*disk, genesis.id())?;
-    kept(genesis, journal.map(|it| it.records).unwrap_or_default(), &Note::last_final(disk))
+    let (me, records) = journal.map(|it| (it.validator, it.records)).unzip();
+    kept(genesis, me, records.unwrap_or_default(), &Note::last_final(disk))
 }
 
 /// The journal's records without what was given up. Every certificate comes as a [`Record::Certified`].
 /// That of the note comes first, since nothing that the journal holds may replace what was served.
 pub(crate) fn kept(
     genesis: &Committee,
+    me: Option<ValidatorId>,
     journal: Vec<Vec<u8>>,
     note: &Note,
 ) -> Result<Vec<Record>, NodeError> {
     let is_kept =
         |history: &Digest, it: &CertifiedBallot| history == genesis.history_at(it.ballot.view);
-    let (mut records, mut given_up) = (Vec::new(), Vec::new());
+    let (mut records, mut given_up, mut once_shown) = (Vec::new(), Vec::new(), None);
+    let own_anchor =
+        genesis.genesis().anchors.last().filter(|it| me.is_some_and(|me| it.is_made_from(me)));
     if let Some((history, shown)) = note.read().and_then(|bytes| read_note(genesis, &bytes)) {
-        if !is_kept(&history, &shown) {
-            return Err(NodeError::BeyondAnchor { view: shown.ballot.view });
+        match is_kept(&history, &shown) {
+            true => records.push(Record::Certified(shown)),
+            false => once_shown = Some((history, shown.ballot)),
         }
-        records.push(Record::Certified(shown));
     }
     let is_continued = !genesis.genesis().anchors.is_empty();
     for bytes in journal {
@@ -130,6 +134,16 @@ pub(crate) fn kept(
         match is_kept(&history, &certified) {
             true => records.push(Record::Certified(certified)),
             false => given_up.push(certified.ballot),
+        }
+    }
+    if let Some((history, shown)) = once_shown {
+        // The anchor's source may have served what its journal then lost. Its operator has given that
+        // up, and a reset would remove the only ledger at the anchor.
+        let batches = Batches::of(&records);
+        let has_ledger = own_anchor
+            .is_some_and(|it| batches.headers.values().any(|held| held.height >= it.header.height));
+        if !has_ledger || batches.lead_to(&shown) || !genesis.histories().contains(&history) {
+            return Err(NodeError::BeyondAnchor { view: shown.view });
         }
     }
     if given_up.is_empty() {
