@@ -12,6 +12,7 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, MotionEntry, MotionPage, Outcome, Stage},
 };
+use lattice_node::Wait;
 use lattice_protocol::{
     Approval, Change, Committee, Digest, Motion, Petition, Proposal, Release, Rules, Secret,
     Signed, StakeChange, Succession, ValidatorId,
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 
 /// Each waits about a second for its height.
 const SENT_AT_ONCE: usize = 64;
+const SEAT_CHECKED_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -144,6 +146,37 @@ impl Network {
         while !holds(self) {
             tokio::time::sleep(Duration::from_millis(500)).await;
             self.refresh().await?;
+        }
+        Ok(())
+    }
+
+    /// As [`Self::refresh_until`], but the node may lose its seat meanwhile. It then lists no motions,
+    /// and only its handovers show which came into force.
+    pub async fn watch_until(&mut self, holds: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
+        let client = self.client.clone();
+        while !holds(self) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            let (height, mut motions) = (self.pending.height, self.pending.motions.clone());
+            let listed =
+                self.succession.handovers().partition_point(|it| it.header.height <= height);
+            let era = tokio::select! {
+                refreshed = self.refresh() => {
+                    refreshed?;
+                    continue;
+                }
+                era = await_leaving(&client, listed as u64) => era,
+            };
+            while self.committee().era() < era {
+                follow(&client, &mut self.succession).await?;
+            }
+            for handover in &self.succession.handovers()[listed..] {
+                motions.retain(|entry| {
+                    let is_later = matches!(entry.stage, Stage::Passed { height } if height > handover.header.height);
+                    is_later || !makes(&handover.changes, &entry.motion)
+                });
+                self.pending.height = handover.header.height;
+            }
+            self.pending.motions = motions;
         }
         Ok(())
     }
@@ -304,9 +337,7 @@ impl Network {
     /// Of a motion that was logged. It goes by the changes, since handovers name no motions, and
     /// since another's motion that makes the same changes drops this one.
     pub fn fate(&self, motion: &Motion) -> Fate {
-        let makes_them = |made: &[Change]| {
-            made.windows(motion.changes.len().max(1)).any(|run| run == motion.changes)
-        };
+        let makes_them = |made: &[Change]| makes(made, motion);
         let mut passed = self.pending.motions.iter().filter(|entry| entry.has_passed());
         let listed = self.motion(&motion.id()).ok();
         if let Some(entry) = listed.or_else(|| passed.find(|it| makes_them(&it.motion.changes))) {
@@ -351,6 +382,21 @@ impl Network {
             }
         }
         Ok(())
+    }
+}
+
+fn makes(made: &[Change], motion: &Motion) -> bool {
+    made.windows(motion.changes.len().max(1)).any(|run| run == motion.changes)
+}
+
+/// Gives the era in which the node lacks its seat, once that is one after `known`.
+async fn await_leaving(client: &Client, known: u64) -> u64 {
+    loop {
+        tokio::time::sleep(SEAT_CHECKED_EVERY).await;
+        match client.status().await.map(|it| it.wait) {
+            Ok(Some(Wait::Key { era })) if era > known => return era,
+            _ => {}
+        }
     }
 }
 

@@ -69,7 +69,7 @@ async fn follow_one(network: &mut Network, id: Digest, waits: bool) -> anyhow::R
         past::ensure_none(&dropped)?;
         return Ok(in_force);
     };
-    network.refresh_until(|it| !waits || !matches!(it.fate(&motion), Fate::Pending(_))).await?;
+    network.watch_until(|it| !waits || !matches!(it.fate(&motion), Fate::Pending(_))).await?;
     Ok(vec![network.show(&motion)])
 }
 
@@ -78,7 +78,7 @@ async fn await_approved(network: &mut Network) -> anyhow::Result<Vec<Motion>> {
     let approved = network.pending.motions.iter().filter(|entry| entry.is_approved());
     let mut awaited: Vec<_> = approved.map(|entry| entry.motion.clone()).collect();
     let is_pending = |network: &Network, motion| matches!(network.fate(motion), Fate::Pending(_));
-    network.refresh_until(|network| !awaited.iter().any(|it| is_pending(network, it))).await?;
+    network.watch_until(|network| !awaited.iter().any(|it| is_pending(network, it))).await?;
     awaited.retain(|motion| network.fate(motion) == Fate::Dropped);
     Ok(awaited)
 }

@@ -267,3 +267,79 @@ async fn a_file_that_its_own_folder_has_overtaken_empties_no_network() {
 async fn nor_does_it_if_all_others_have_reset_for_it() {
     continue_after_being_overtaken(1..4).await;
 }
+
+/// Passes a motion that gives seat 3 away. It comes into force only once the newcomer runs.
+fn offer_the_last_seat(homes: &Homes) -> Command {
+    homes.shell("mkdir 4");
+    homes.folder.run(&format!("keygen 4/v --address {}", homes.address(4)), 0);
+    let run =
+        |command: &str| homes.folder.run(&format!("{command} --node {}", homes.address(0)), 0);
+    let shown = run("propose --key 0/v.key --seat 3=4/v.pub --json");
+    let id = shown[shown.find('{').unwrap()..].split('"').nth(3).unwrap();
+    (1..3).for_each(|node| _ = run(&format!("approve {id} --key {node}/v.key")));
+    let join = format!("node {} --join --listen {}", homes.flags(4), homes.address(4));
+    let mut newcomer = Command::new(LATTICE);
+    newcomer.args(join.split(' ')).current_dir(&homes.folder.0).stderr(Stdio::null());
+    newcomer
+}
+
+#[tokio::test]
+async fn a_leaver_s_folder_does_not_pass_for_the_newest() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    let newcomer = Running(offer_the_last_seat(&homes).spawn().unwrap());
+    let wait = async |api: &Client| api.status().await.ok()?.wait;
+    homes.until(3, async |api| Some(matches!(wait(api).await?, Wait::Key { .. }))).await;
+    homes
+        .folder
+        .run(&format!("submit --key p.key --slot 2 --units 9 --node {}", homes.address(0)), 0);
+    drop(newcomer);
+    (0..3).for_each(|node| homes.kill(node));
+    homes.shell("rm -r [012]/data");
+    // Only a quorum says which view it lacks.
+    for (started, asked) in [(0..1, vec![3, 0]), (1..3, vec![3, 0, 1, 2])] {
+        start(&mut homes, started).await;
+        let from_leaver = continuing(&homes, asked).replace("0/data", "3/data");
+        homes.folder.says(&from_leaver, 2, "lacks its seat or its key");
+    }
+}
+
+#[tokio::test]
+async fn a_leaver_s_own_node_tells_a_waiting_command_that_the_seat_is_gone() {
+    let homes = Homes::started();
+    homes.decide(1).await;
+    let mut newcomer = offer_the_last_seat(&homes);
+    let pending = format!("pending --wait --timeout 2m --node {}", homes.address(3));
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| homes.folder.run(&pending, 0));
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        assert!(!waiting.is_finished());
+        let _newcomer = Running(newcomer.spawn().unwrap());
+        waiting.join().unwrap();
+    });
+}
+
+#[tokio::test]
+async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    await_a_flush(&homes, 0).await;
+    homes.shell("mkdir short; cp 0/data/journal-? short");
+    homes.decide(2).await;
+    (0..4).for_each(|node| homes.kill(node));
+    // Damage leaves a journal what it held at some earlier time.
+    homes.shell("cp short/* 0/data; rm -r [123]/data [123]/*.signed*");
+    let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next";
+    homes.folder.says(forced, 0, "that it lacks, and that may have been served");
+    homes.shell("mv next genesis.json; cp 0/data/last-final short");
+    (0..4).for_each(|node| homes.init(node));
+    start(&mut homes, 0..4).await;
+    homes.serve(1).await;
+
+    // Until the next verdict the old note stays, though the journal no longer has the anchor.
+    await_a_flush(&homes, 0).await;
+    homes.kill(0);
+    homes.shell("cp short/last-final 0/data");
+    start(&mut homes, [0]).await;
+    homes.decide(3).await;
+}
