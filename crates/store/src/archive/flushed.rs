@@ -6,7 +6,7 @@ use super::{
     index::{Checkpoint, Index},
     packing::{pack, unpack},
     receipts::Receipt,
-    tree::{Listing, ShardSlot, Tree, last_leaf},
+    tree::{Listing, ShardSlot, Tree, last_leaf, root_mark},
     verdicts::{Verdicts, next_page},
 };
 use crate::{Disk, StoreError};
@@ -183,6 +183,26 @@ impl Flushed {
         index.condemn();
         *index = Index::create(self.tree.0.clone(), &checkpoint)?;
         *self.checkpoint.lock() = checkpoint;
+        Ok(())
+    }
+
+    /// One from a backup of another history has sound checksums, and would deny verdicts. It is dropped
+    /// only where the tree and the journal agree against it.
+    pub(super) fn drop_foreign_index(&self, promised: &Frontier) -> Result<(), StoreError> {
+        let contradicts_tree = |frontier: &Frontier| {
+            let mut covered = frontier.subtrees().filter(|it| last_leaf(it.0) < promised.size());
+            covered.any(|(subtree, hash)| {
+                let listing = self.tree.listing(last_leaf(subtree));
+                listing.is_some_and(|it| it.hashes[usize::from(subtree.level)] != hash)
+            })
+        };
+        let last = promised.size().checked_sub(1).and_then(|last| self.tree.listing(last));
+        let is_tree_proved =
+            last.is_some_and(|it| it.root == root_mark(promised)) && !contradicts_tree(promised);
+        if is_tree_proved && contradicts_tree(&self.frontier()) {
+            self.damage.note(Part::Index);
+            self.replace_index(checkpoint_of(&self.tree, &self.verdicts)?)?;
+        }
         Ok(())
     }
 

@@ -27,6 +27,7 @@ pub struct Lack {
 
 impl Flushed {
     pub fn resume(&self, promised: &Frontier) -> Result<(), StoreError> {
+        self.drop_foreign_index(promised)?;
         let found = self.checkpoint.lock().clone();
         let unlisted = found.frontier.size()..promised.size();
         if !unlisted.is_empty() {

@@ -369,3 +369,42 @@ fn an_unreadable_sector_of_a_journal_is_damage_and_is_written_over() {
         }
     }
 }
+
+/// With `files` from a history of `len` verdicts, which shares only the first 20.
+fn with_files_of_another_history(files: &[DataFile], len: u64) -> Arc<MemoryDisk> {
+    let (disk, other) = (archived_disk(), Arc::new(MemoryDisk::new()));
+    let given_up = (20..len).map(|at| Verdict { slot: 1000 + at as u32, ..verdict(at) });
+    let archive = open(&other).unwrap().archive;
+    archive.append(&Vec::from_iter((0..20).map(verdict).chain(given_up))).unwrap();
+    archive.flush().unwrap();
+    for &file in files {
+        let mut bytes = vec![0; other.len(file).unwrap() as usize];
+        other.read_at(file, 0, &mut bytes).unwrap();
+        disk.set_len(file, 0).and_then(|()| disk.write_at(file, 0, &bytes)).unwrap();
+    }
+    Arc::new(disk)
+}
+
+#[test]
+fn the_index_of_another_history_is_rebuilt() {
+    for len in [20, 21, 32, 77, HELD - 1, HELD, HELD + 1, 255] {
+        let disk = with_files_of_another_history(&[DataFile::Index], len);
+        assert_eq!(assert_heals(&disk, &resumed(&disk, &frontier(HELD))), 0, "of {len}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a verdict is denied")]
+fn known_issue_a_much_longer_index_of_another_history_denies_no_verdict() {
+    let archive = resumed(&with_files_of_another_history(&[DataFile::Index], 256), &frontier(HELD));
+    let Verdict { shard, slot, .. } = verdict(30);
+    assert!(!matches!(archive.find(shard, slot), Ok(None)), "a verdict is denied");
+}
+
+#[test]
+#[should_panic(expected = "a verdict that was given up is served")]
+fn known_issue_the_tree_and_verdicts_of_another_history_are_not_served() {
+    let disk = with_files_of_another_history(&[DataFile::Tree, DataFile::Verdicts], 77);
+    let read = resumed(&disk, &frontier(HELD)).get(30).ok();
+    assert!(read.is_none_or(|it| it == Some(verdict(30))), "a verdict that was given up is served");
+}
