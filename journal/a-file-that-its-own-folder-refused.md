@@ -15,3 +15,7 @@ note that outlasts the journal's next snapshot. Other validators' folders are re
 **Not taken.** Refusing to write the file would leave the last folder of no use. Erasing the note would make the command write to a folder that it only reads.
 
 **Test.** `a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file` failed at `init` without the fix.
+
+**Open.** If the archive has verdicts that the journal lost, the network goes on, but this node takes the first new verdict for a fork, and answers 404 for new
+ones until it is reset (`known_issue_a_survivor_whose_archive…`). Before the fix that network could not go on at all. The tester saw a like halt on a folder that had
+lost its note too. The archive has no way to be cut back.

@@ -296,7 +296,7 @@ async fn a_leaver_s_folder_does_not_pass_for_the_newest() {
     drop(newcomer);
     (0..3).for_each(|node| homes.kill(node));
     homes.shell("rm -r [012]/data");
-    // Only a quorum says which view it lacks.
+    // The others need not be a quorum.
     for (started, asked) in [(0..1, vec![3, 0]), (1..3, vec![3, 0, 1, 2])] {
         start(&mut homes, started).await;
         let from_leaver = continuing(&homes, asked).replace("0/data", "3/data");
@@ -342,4 +342,31 @@ async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
     homes.shell("cp short/last-final 0/data");
     start(&mut homes, [0]).await;
     homes.decide(3).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it takes the new history for a fork")]
+async fn known_issue_a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.shell("mkdir short; cp 0/data/journal-? short");
+    homes.decide(2).await;
+    await_a_flush(&homes, 0).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("cp short/* 0/data; rm -r [123]/data [123]/*.signed*");
+    homes.folder.run("genesis --continue genesis.json --data 0/data --accept-loss --out next", 0);
+    homes.shell("mv next genesis.json");
+    (0..4).for_each(|node| homes.init(node));
+    start(&mut homes, 0..4).await;
+    homes.serve(1).await;
+    homes
+        .folder
+        .run(&format!("submit --key p.key --slot 3 --units 9 --node {}", homes.address(1)), 0);
+    let has_forked = async |api: &Client| Some(api.status().await.ok()?.fork.is_some());
+    homes
+        .until(0, async |api| {
+            Some(has_forked(api).await? || api.verdict(0, 3).await.ok()?.is_some())
+        })
+        .await;
+    assert!(!has_forked(&homes.client(0)).await.unwrap(), "it takes the new history for a fork");
 }
