@@ -21,3 +21,5 @@
 **Fix.** Unless its block is discredited, a window grows by the age at which it began, to at most 35 s and an age of 47 s. Nothing changes under the default window.
 
 **Test.** `under_any_window_those_outside_the_sample_have_time_to_fetch`, which failed before.
+
+**Rerun.** The tester's script among 19 nodes accepted 6 of 6 blocks, and slashed each objector.

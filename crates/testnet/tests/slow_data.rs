@@ -3,7 +3,7 @@
 use lattice_testnet::{
     plan::Plan,
     scenario::Scenario,
-    sim::{Timing, simulate_against, since_start},
+    sim::{Timing, simulate, simulate_against, since_start},
     summary::Summary,
 };
 
@@ -43,4 +43,16 @@ fn the_slow_data_of_two_shards_delays_no_other() {
 #[test]
 fn data_that_is_slow_on_every_shard_draws_few_more_runs() {
     assert_no_one_is_blamed("fetch = '4s'");
+}
+
+/// No block of those shards is ever accepted, so the planner cannot learn that they are short.
+#[test]
+fn many_shards_without_data_make_no_other_late_among_four_validators() {
+    let text = "duration = '200s'
+        network = { validators = 4, shards = 40, backers = 1, checkers = 2 }
+        traffic = { work = '2ms', fetch = '300s', fetched_shards = 30 }";
+    let records = simulate(Plan::new(Scenario::parse(text).unwrap()), Timing::default());
+    let others = records.blocks.iter().filter(|block| block.shard >= 30);
+    let wait_s = others.map(|block| block.final_s.unwrap() - block.submitted_s).fold(0.0, f64::max);
+    assert!(wait_s <= 60.0, "other shards waited {wait_s} s");
 }
