@@ -1,6 +1,6 @@
 # A swamped store looked like one that hangs, and the reverse
 
-The fix below was [undone](#why-it-was-undone), so the bug is open.
+The fix below was [undone](#why-it-was-undone). [Turns at a store](turns-at-a-store.md) has the one that stayed.
 
 **Found by** a sweep of stores in log time, and by a tester (a model that wrote none of the code) on real nodes.
 

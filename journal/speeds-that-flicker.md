@@ -59,3 +59,18 @@ By arithmetic, probes take a fifth of a lane while its speed flickers. On any la
 
 Periods of 1 to 30 ms, whose spells are as long as a few probes. No probe can then say what speed the work beside it met. Overlong blocks are misread
 there a little more often than before: 9 of 400 against 1. `known_issue_spells_of_a_few_probes…` is expected to fail.
+
+## A floor for even units
+
+Overlong blocks read short where slices met the fast spells and their probes the slow ones. So once a run's probe has doubled or halved 24 times, it counts for at least its
+quickest pace at its quickest probe. Each cell is misreadings of 200 newly drawn profiles, as above.
+
+| Periods in ms | 1 to 5 | 5 to 12 | 12 to 30 | The same without even units |
+|---|---|---|---|---|
+| Before | 1 / 0 | 13 / 3 | 5 / 0 | 27 / 0, 73 / 1, 20 / 1 |
+| **The floor** | 1 / 0 | 13 / 0 | 5 / 0 | Unchanged |
+| A probe's plain time, with no filter | 0 / 58 | 3 / 17 | 4 / 1 | 0 / 1, 24 / 4, 12 / 1 |
+
+A floor on every run made a single change of speed read too long, and one after eight jumps still misread a good block. `no_flicker_makes_an_overlong_block…` has the 3, and the known issue's test now bounds the other counts.
+
+`a_short_block_of_even_units…` failed in 12 of 1,500 runs under load. Its own burst uses up the discount of 3 ms, and each of those runs had met over 0.5 ms of real interrupts besides. It now runs on a virtual clock.

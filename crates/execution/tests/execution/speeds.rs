@@ -6,7 +6,7 @@ use lattice_execution::{
     Steps, Stopwatch, thread_cpu_time,
 };
 use lattice_planner::{Agenda, DutyKind};
-use lattice_protocol::{Block, Finding, HexBytes, Rules};
+use lattice_protocol::{Block, Finding, HexBytes, Reading, Rules};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -16,13 +16,18 @@ const GOOD_US: u64 = 800_000;
 const OVERLONG_US: u64 = 4 * SECOND;
 
 fn estimate_us(meter: impl Meter, true_us: u64) -> u64 {
+    let reading = reading(meter, true_us);
+    assert_eq!(reading.finding, Finding::Valid, "misread");
+    reading.estimate_us()
+}
+
+fn reading(meter: impl Meter, true_us: u64) -> Reading {
     let mut lane = Lane::at(Place::alone(), meter, Rules::default());
     let duties = vec![duty(DutyKind::Check, 0, true_us)];
     lane.observe(Agenda { duties, now_us: 60 * SECOND, ..Agenda::default() });
     loop {
         if let Some(Output::Reading(_, reading)) = lane.turn().expect("an answer").output {
-            assert_eq!(reading.finding, Finding::Valid, "misread");
-            return reading.estimate_us();
+            return reading;
         }
     }
 }
@@ -233,14 +238,34 @@ impl<const EVEN: bool> Flickering<EVEN> {
         }
     }
 
+    fn begun_at(self, start: Duration) -> impl Meter {
+        NOW.set(start);
+        let share = CpuShare::new(self.share).unwrap();
+        Stopwatch::on(Clock::Virtual(|| NOW.get()), self, share)
+    }
+
+    /// Of 200 drawn profiles with such periods: good blocks that read as over 1.4 s, and overlong ones
+    /// that read as 3 s or less.
+    fn misreadings(periods_ms: std::ops::Range<f64>) -> [u32; 2] {
+        let (mut rng, mut counts) = (StdRng::seed_from_u64(1), [0; 2]);
+        for _ in 0..200 {
+            let period_ms = rng.random_range(periods_ms.clone());
+            let machine = Self::new(0.1, period_ms * rng.random_range(0.1..0.9), period_ms);
+            let start = machine.period.mul_f64(rng.random());
+            counts[0] +=
+                u32::from(reading(machine.begun_at(start), GOOD_US).estimate_us() > 1_400_000);
+            counts[1] += u32::from(
+                reading(machine.begun_at(start), OVERLONG_US).estimate_us() <= 3 * SECOND,
+            );
+        }
+        counts
+    }
+
     /// Runs begin at so many moments of the period.
     fn assert_reads_rightly(self, starts: u32) {
         for start in 0..starts {
-            let read_us = |true_us| {
-                NOW.set(self.period * start / starts);
-                let share = CpuShare::new(self.share).unwrap();
-                estimate_us(Stopwatch::on(Clock::Virtual(|| NOW.get()), self, share), true_us)
-            };
+            let read_us =
+                |true_us| estimate_us(self.begun_at(self.period * start / starts), true_us);
             let (good_us, overlong_us) = (read_us(GOOD_US), read_us(OVERLONG_US));
             assert!(
                 good_us <= 1_400_000 && overlong_us > 3 * SECOND,
@@ -297,8 +322,22 @@ fn nor_do_spells_that_are_shorter_than_a_probe() {
 }
 
 #[test]
+fn no_flicker_makes_an_overlong_block_of_even_units_read_short() {
+    for periods_ms in [0.1..1.0, 1.0..5.0, 5.0..12.0, 12.0..30.0, 30.0..300.0] {
+        assert_eq!(Flickering::<true>::misreadings(periods_ms.clone())[1], 0, "{periods_ms:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "misread")]
 fn known_issue_spells_of_a_few_probes_turn_no_reading() {
+    let bounds = [(1.0..5.0, [1, 27, 0]), (5.0..12.0, [13, 73, 1]), (12.0..30.0, [5, 20, 1])];
+    for (periods_ms, most) in bounds {
+        let [even, _] = Flickering::<true>::misreadings(periods_ms.clone());
+        let [good, overlong] = Flickering::<false>::misreadings(periods_ms);
+        let counts = [even, good, overlong];
+        assert!((0..3).all(|at| counts[at] <= most[at]), "it has grown worse: {counts:?}");
+    }
     for period_ms in 3..20 {
         let period_ms = f64::from(period_ms);
         Flickering::<false>::new(0.1, period_ms * 0.7, period_ms).assert_reads_rightly(20);

@@ -1,11 +1,12 @@
 //! Timing, on the thread's real CPU clock.
 
 use lattice_execution::{
-    CpuShare, Executor, LocalError, Maze, Meter, Slice, Stopwatch, Workload, counted_us, result_of,
-    thread_cpu_time,
+    Clock, CpuShare, Executor, LocalError, Maze, Meter, Slice, Stopwatch, Workload, counted_us,
+    result_of, thread_cpu_time,
 };
 use lattice_protocol::{Block, HexBytes};
 use std::{
+    cell::Cell,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,13 +14,22 @@ use std::{
     time::Duration,
 };
 
+thread_local! {
+    /// The time of a machine without interrupts, for a test that sets it.
+    static QUIET: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
 fn block(units: u64) -> Block {
     Block { shard: 0, slot: 0, units, salt: HexBytes([1; 32]), result: HexBytes([0; 32]) }
 }
 
 /// Up to `most` slices of a block.
 fn slices(executor: impl Executor, units: u64, most: usize) -> Vec<Slice> {
-    let mut stopwatch = Stopwatch::new(executor, CpuShare::FULL);
+    let mut stopwatch = Stopwatch::on(
+        if QUIET.get().is_some() { Clock::Virtual(|| QUIET.get().unwrap()) } else { Clock::Thread },
+        executor,
+        CpuShare::FULL,
+    );
     let (mut run, mut slices) = (stopwatch.begin(&block(units)).unwrap(), Vec::<Slice>::new());
     while slices.len() < most && slices.last().is_none_or(|slice| slice.result.is_none()) {
         slices.push(stopwatch.run(&mut run, 5000).unwrap());
@@ -44,6 +54,9 @@ struct Burner<const EVEN: bool> {
 const IDLE: Burner<false> = Burner { begin_us: 0, loads: 0, unit_us: |_| 0, fuel: None };
 
 fn burn(time_us: u64) {
+    if let Some(now) = QUIET.get() {
+        return QUIET.set(Some(now + Duration::from_micros(time_us)));
+    }
     let end = thread_cpu_time() + Duration::from_micros(time_us);
     while thread_cpu_time() < end {}
 }
@@ -122,8 +135,11 @@ fn endless_loading_returns_after_every_slice() {
 
 #[test]
 fn a_short_block_of_even_units_is_cut_so_that_a_disturbed_part_shows() {
+    // Its own burst uses up the whole discount, so a real interrupt would count in full.
+    QUIET.set(Some(Duration::ZERO));
     let unit_us = |unit| if unit >= 300 { 50 } else { 5 };
     let slices = slices(Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None }, 400, 99);
+    QUIET.set(None);
     assert!(time_us(&slices) < 4000, "7 ms, of which 2 ms are work: {slices:?}");
 }
 

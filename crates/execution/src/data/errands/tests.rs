@@ -269,6 +269,22 @@ fn a_source_that_leaks_on_each_miss_is_replaced_though_no_fetch_has_succeeded() 
     assert_eq!(errands.requests(|_| true).err(), Some("it lacks memory or files"));
 }
 
+/// Replacing the process sooner would cost the other shards their fetches every 35 s.
+#[test]
+#[should_panic(expected = "it takes the lanes' cores")]
+fn known_issue_a_fetch_that_computes_for_ever_is_ended_within_a_minute() {
+    let mut errands = Errands::default();
+    let ((spinner, wish), _other) = (fetch(&mut errands, 0, 0), fetch(&mut errands, 1, 0));
+    errands.note_work(spinner, Some(1));
+    errands.note_work(spinner + 1, None);
+    drop(wish);
+    let ended_s = (1..100).find(|_| {
+        errands.let_pass(Duration::from_secs(1));
+        errands.requests(|_| false).is_err()
+    });
+    assert!(ended_s.expect("it has grown worse") < 60, "it takes the lanes' cores");
+}
+
 /// It begins at once, and is wanted until the second value is dropped.
 fn fetch(errands: &mut Errands, shard: u16, slot: u32) -> (CallId, impl Sized + use<>) {
     let (salt, (wish, cancel)) = (Digest::default(), Cancel::new());
