@@ -30,7 +30,7 @@ This index lists the decisions that still stand, and then those that were replac
 | The planner asks one question: which lanes can give the missing answers soonest? | [one-question](one-question.md), [slow-lanes](slow-lanes.md), [limits-of-the-lanes](limits-of-the-lanes.md) |
 | Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md) |
 | A validator can have several lanes, each with the chain's executor in a worker process | [lanes](lanes.md), [worker](worker.md), [sleeping-executors](sleeping-executors.md) |
-| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [check-executor](check-executor.md) |
+| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [turns-at-a-store](turns-at-a-store.md), [check-executor](check-executor.md) |
 | Runs are timed on the CPU clock, in slices that filter out noise | [timing-noise](timing-noise.md), [speed-changes-in-mid-block](speed-changes-in-mid-block.md) |
 | A data source has a process of its own, and a shard pays for all the lane time that it wastes | [source-that-ended-its-node](source-that-ended-its-node.md), [charging-for-wasted-lane-time](charging-for-wasted-lane-time.md) |
 
