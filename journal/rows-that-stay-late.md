@@ -23,3 +23,5 @@ So there is a fix left to try: keep a new index in memory until the node has cau
 **Seed 41000293** (66.2 s) has the same cause. A growth from four to six seats left three running validators, and the fourth needed 13 syncs of 1.6 s before its first vote.
 Every verdict was final after 36 s. But one node had the era's last batch only by the certificate of a repeated view, which no proof can carry, and so served its verdict only with the next era's first height.
 No quorum could vote for about 18 s of that wait, which the check does not take off. Taking a peer's certificate of the first view would mend this seed, and was not built.
+
+**Seed 41000712** took 67.7 s before these changes, and passes after them. It was not traced, so a change of timing may be all that moved it.
