@@ -26,6 +26,8 @@ pub struct StretchQuery {
     pub size: Option<u64>,
     /// Give the first run of verdicts before this one that the node can prove. It looks at 2,000 at most.
     pub until: Option<u64>,
+    /// Give only the hash of verdict `from`, proved in the tree of `size`, if the node has that proof.
+    pub leaf: Option<bool>,
 }
 
 impl StretchQuery {

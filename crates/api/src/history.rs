@@ -13,7 +13,7 @@ use lattice_protocol::{
     Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Report, Signed,
     Statement, Tenure, ValidatorId, Verdict, era_of, is_signed_by,
 };
-use lattice_store::{Archive, Latest, ProvedPage, StoreError, StoredSuccession};
+use lattice_store::{Archive, Latest, ProvedLeaf, ProvedPage, StoreError, StoredSuccession};
 use serde::Serialize;
 use std::{
     ops::{Deref, Range, RangeInclusive},
@@ -256,6 +256,11 @@ impl Proved {
             self.ensure_growing()?;
         }
         Ok(found)
+    }
+
+    /// A verdict's proved hash, which can outlast the verdict.
+    pub fn leaf(&self, sequence: u64, size: u64) -> Option<ProvedLeaf> {
+        (size <= self.verdict_count()).then(|| self.archive.proved_leaf(sequence, size).ok())?
     }
 
     /// Whether this node saw the report count on a block whose verdict lists none.

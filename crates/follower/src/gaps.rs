@@ -6,14 +6,14 @@ use crate::{
 };
 use futures::{FutureExt, future::select_ok};
 use lattice_api::following::{Stretch, StretchQuery};
-use lattice_store::{Lack, ProvedPage, Remnant, StoreError};
+use lattice_store::{Lack, ProvedLeaf, ProvedPage, Remnant, StoreError};
 
 /// What an upstream has after verdicts that it lacks. Nothing of it is checked.
 pub struct Leap {
     /// Its page, if it has one, may begin anywhere.
     pub stretch: Stretch,
-    /// The follower's last verdict, proved in the same tree.
-    pub tie: Option<ProvedPage>,
+    /// The hash of the follower's last verdict, proved in the same tree. It may lack that verdict too.
+    pub tie: Option<ProvedLeaf>,
 }
 
 /// The upstream has refused `query`.
@@ -25,13 +25,12 @@ pub async fn leap(upstream: &Upstream, query: StretchQuery) -> Option<Leap> {
         let stretch = upstream.stretch(search).await.ok()?;
         let size = stretch.tip()?.verdict_count;
         if stretch.page.is_some() || size <= until {
-            break (stretch, Some(size));
+            break (stretch, size);
         }
         from = until;
     };
     let Some(last) = query.from.checked_sub(1) else { return Some(Leap { stretch, tie: None }) };
-    let query = StretchQuery { from: last, until: Some(query.from), size, ..query };
-    Some(Leap { stretch, tie: Some(upstream.stretch(query).await.ok()?.page?) })
+    Some(Leap { stretch, tie: Some(upstream.leaf(last, size).await?) })
 }
 
 /// Asks for the next verdicts from `from` on that the follower lacks. Returns where to go on, or `None`
@@ -51,7 +50,7 @@ pub async fn fill(follower: &Follower, from: u64) -> Result<Option<u64>, StoreEr
 async fn fetch(follower: &Follower, lack: &Lack) -> Option<ProvedPage> {
     let &Lack { ref sequences, tree_size, root } = lack;
     let (from, until, size) = (sequences.clone().next()?, Some(sequences.end), Some(tree_size));
-    let query = StretchQuery { from, until, size, known_handovers: u64::MAX, after_view: None };
+    let query = StretchQuery { from, until, size, known_handovers: u64::MAX, ..<_>::default() };
     let pages = follower.upstreams.iter().map(|upstream| {
         let page = async move {
             let page = upstream.stretch(query).await.ok()?.page?;

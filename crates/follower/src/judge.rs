@@ -6,7 +6,7 @@ use lattice_protocol::{
     Committee, Digest, Handover, Header, ProofError, Verdict,
     merkle::{Frontier, Subtree},
 };
-use lattice_store::{Archive, ProvedPage, StoreError};
+use lattice_store::{Archive, ProvedLeaf, ProvedPage, StoreError};
 
 /// What follows the history that is held, all of it checked.
 pub struct Addition {
@@ -29,7 +29,7 @@ pub struct Gap {
 pub enum Start {
     At(u64),
     /// The upstream lacks that one. With it comes its proof of the one before.
-    Past(u64, Option<ProvedPage>),
+    Past(u64, Option<ProvedLeaf>),
 }
 
 pub enum Objection {
@@ -143,20 +143,20 @@ type News = (Option<Gap>, Vec<Verdict>);
 fn past_a_gap(
     ours: Frontier,
     header: &Header,
-    tie: Option<ProvedPage>,
+    tie: Option<ProvedLeaf>,
     page: Option<ProvedPage>,
 ) -> Result<Option<News>, Objection> {
     let Header { verdict_count: size, verdict_root: root, .. } = *header;
     let unproved = || Objection::False("its verdicts are not under its certificate");
     let mut hashes = Vec::new();
     if let Some(last) = ours.size().checked_sub(1) {
-        let tie = tie.and_then(|it| it.check(last..ours.size(), size, root));
-        let mut tie = tie.ok_or_else(unproved)?;
-        hashes = tie.hashes_onward(size);
-        tie.before.push(tie.verdicts[0].leaf(), |_, _| {});
-        if tie.before != ours {
+        let tie = tie.ok_or_else(unproved)?;
+        let (mut theirs, onward) = tie.check(last, size, root).ok_or_else(unproved)?;
+        theirs.push(tie.leaf, |_, _| {});
+        if theirs != ours {
             return Ok(None);
         }
+        hashes = onward;
     }
     let Some(page) = page else { return Ok(Some(News::default())) };
     let start = page.verdicts.first().map_or(0, |it| it.sequence).clamp(ours.size(), size);

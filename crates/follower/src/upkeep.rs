@@ -52,6 +52,7 @@ async fn fetch(follower: &Follower, lack: &Lack) -> Option<Page> {
         after_view: None,
         size: Some(size),
         until: None,
+        leaf: None,
     };
     let pages = follower.upstreams.iter().map(|upstream| {
         let page =

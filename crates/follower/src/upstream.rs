@@ -10,6 +10,7 @@ use lattice_api::{
     limits::PAGE_BYTES,
     wire::{ErrorBody, word},
 };
+use lattice_store::ProvedLeaf;
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
@@ -118,6 +119,16 @@ impl Upstream {
     }
 
     pub async fn stretch(&self, query: StretchQuery) -> Result<Stretch, Failure> {
+        self.history(query).await
+    }
+
+    /// The hash of verdict `from`, with its unchecked proof in the tree of `size`.
+    pub async fn leaf(&self, from: u64, size: u64) -> Option<ProvedLeaf> {
+        let query = StretchQuery { from, size: Some(size), leaf: Some(true), ..<_>::default() };
+        self.history(query).await.ok()?
+    }
+
+    async fn history<T: DeserializeOwned>(&self, query: StretchQuery) -> Result<T, Failure> {
         let body = body(self.get("/v1/history").query(&query), SILENCE).await?;
         postcard::from_bytes(&body).map_err(|_| Failure::Garbled)
     }

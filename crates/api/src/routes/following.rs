@@ -37,8 +37,13 @@ pub async fn get_stretch(
     let is_near = proved.verdict_count().saturating_sub(query.from) <= STRETCH_LOOKUP_VERDICTS
         && era_of(proved.header().view).saturating_sub(query.known_handovers) <= 1;
     let encode = move || {
-        let stretch = stretch(&proved, query, hops)?;
-        Ok(postcard::to_stdvec(&stretch).expect("it is plain data"))
+        let encoded = match query.leaf {
+            Some(true) => {
+                postcard::to_stdvec(&query.size.and_then(|size| proved.leaf(query.from, size)))
+            }
+            _ => postcard::to_stdvec(&stretch(&proved, query, hops)?),
+        };
+        Ok(encoded.expect("it is plain data"))
     };
     desk.read(peer, if is_near { Weight::Lookup } else { Weight::Bulk }, encode).await
 }

@@ -104,3 +104,61 @@ async fn known_issue_a_follower_gets_what_only_an_old_certificate_proves() {
     validator.run_until(|| follower.is_ready_with(20)).await;
     assert_eq!(unserved(&follower, 20), Vec::from_iter(5..16), "it lacks what the upstream has");
 }
+
+/// A follower that was stopped with the first `count` verdicts, and now has this upstream.
+async fn back_with(count: u64, upstream: &Validator) -> Running {
+    let (past, disk) = (Validator::with(&genesis(), &verdicts(0..count)).await, <_>::default());
+    let follower = Running::on(&genesis(), &disk, &[&past.url]).await;
+    crate::rig::until(|| follower.status().verdict_count == count).await;
+    follower.task.abort();
+    Running::on(&genesis(), &disk.copy().into(), &[&upstream.url]).await
+}
+
+/// It has lost the first nine of `all`, but not their hashes.
+async fn without_nine(all: &[Verdict]) -> Validator {
+    let disk = Arc::new(MemoryDisk::new());
+    let mock = Mock::new(&genesis(), disk.clone());
+    mock.grow(&all[..9]);
+    mock.archive.flush().unwrap();
+    let zeros = vec![0; disk.len(DataFile::Verdicts).unwrap() as usize];
+    disk.write_at(DataFile::Verdicts, 0, &zeros).unwrap();
+    mock.grow(all);
+    Validator::of(&mock).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_passes_a_gap_that_includes_its_own_last_verdict() {
+    let pass = async |count| {
+        let validator = without_nine(&verdicts(0..14)).await;
+        let follower = back_with(count, &validator).await;
+        validator.run_until(|| follower.is_ready_with(14)).await;
+        assert_eq!(unserved(&follower, 14), Vec::from_iter(count..9));
+    };
+    join_all((1..=9).map(pass)).await;
+}
+
+#[tokio::test]
+async fn nor_does_such_a_gap_hide_a_rival() {
+    let differ_in = async |sequence: usize| {
+        let mut others = verdicts(0..14);
+        others[sequence].closed_us += 1;
+        let rival = without_nine(&others).await;
+        let follower = back_with(3, &rival).await;
+        rival.run_until(|| follower.state(0) == UpstreamState::Rival).await;
+        assert_eq!(follower.status().verdict_count, 3);
+    };
+    join_all((0..3).map(differ_in)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it stays behind")]
+async fn known_issue_a_follower_passes_a_gap_whose_hashes_are_lost() {
+    let lost = Validator::with(&genesis(), &verdicts(0..9)).await;
+    let mock = Mock::new(&genesis(), Arc::new(MemoryDisk::new()));
+    mock.archive.skip_to(&lost.archive.frontier()).unwrap();
+    mock.grow(&verdicts(9..14));
+    let validator = Validator::of(&mock).await;
+    let (follower, began) = (back_with(3, &validator).await, std::time::Instant::now());
+    validator.run_until(|| follower.is_ready_with(14) || began.elapsed().as_secs() > 25).await;
+    assert!(follower.is_ready_with(14), "it stays behind");
+}
