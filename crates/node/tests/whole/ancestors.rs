@@ -43,6 +43,10 @@ async fn move_the_witness(cluster: &mut Cluster) {
 async fn do_they_go_on(seconds: u64, anchors: u8, moves: Move) -> bool {
     let mut cluster = Cluster::started(1);
     cluster.produce(1).await;
+    go_on_from(cluster, seconds, anchors, moves).await
+}
+
+async fn go_on_from(mut cluster: Cluster, seconds: u64, anchors: u8, moves: Move) -> bool {
     let first = cluster.committee.clone();
     let snapshots = cluster.machines[..3].iter().map(|it| (it.disk.copy(), it.signing.copy()));
     let snapshots = Vec::from_iter(snapshots);
@@ -91,4 +95,17 @@ async fn a_witness_in_a_continued_history_stops_them() {
 #[should_panic(expected = "the given-up history goes on")]
 async fn known_issue_so_it_does_if_their_snapshots_reach_the_anchor() {
     assert!(!do_they_go_on(0, 1, Move::Never).await, "the given-up history goes on");
+}
+
+/// The draft has a verdict that the anchor keeps and the snapshots lack.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the given-up history goes on")]
+async fn known_issue_so_it_does_if_the_anchor_ends_in_a_draft() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..4).for_each(|node| cluster.start(node, None));
+    pass(5).await;
+    assert!(!cluster.node(WITNESS).is_ready(), "there is no hold");
+    assert!(!go_on_from(cluster, 15, 1, Move::Never).await, "the given-up history goes on");
 }
