@@ -15,7 +15,7 @@ accepted, though it is invalid". Of its 13 validators, 4 may be faulty.
 
 **Cause.** The harness, not the ledger. Each process chose a bad block's liars from the first ledger in which it saw the
 block: the first four of the order who may vouch. After the restart 7 could not, so 1 chose itself. Five liars are more
-than P7 allows. They were short of the margin of 6, and the votes against rule out the acceptance of a stalled block. That
+than P7 allows. They were short of the margin of 6. That
 leaves B4's tie, which they won because the other lanes were too starved to answer within its 12 s. The audit was right to
 complain, and is unchanged.
 

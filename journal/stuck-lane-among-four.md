@@ -15,3 +15,5 @@ Since protocol 5 a lane stakes nothing on a reading, so the reason was gone.
 
 **Cost.** Beyond P7's assumption, `f` liars and one machine that is four times off can get an overlong block accepted, if no other honest vote is logged for 28 s.
 A tie already allowed that with a machine that is twice off.
+
+**Undone.** It also [accepted blocks that most could not fetch](accepted-before-the-passes.md), so the case is a known issue again.

@@ -40,12 +40,6 @@ pub(crate) fn of(
     } else if is_contested && open.count_votes(Vote::is_for) > rules.faulty() && has_vouches() {
         // P3: an objection must get its dispute even if no margin will come. This accepts nothing yet.
         Some(Class::Short)
-    } else if has_stalled(rules, open, now_us)
-        && open.count_votes(Vote::is_against) == 0
-        && vouchers().count() > rules.faulty()
-    {
-        // B4: no quorum may ever vote. An honest validator vouches, and any other could have gainsaid it.
-        Some(Class::Short)
     } else {
         let is_deserted = || is_deserted(rules, roster, open, now_us).then_some(Class::Bad);
         tie(rules, roster, open, now_us).or_else(is_deserted)
@@ -101,13 +95,9 @@ pub(crate) fn is_no_good_one(rules: &Rules, open: &OpenBlock, now_us: u64) -> bo
             > rules.faulty() + open.readings.iter().filter(may_be_good).count()
 }
 
-fn has_stalled(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
-    now_us >= (open.logged_us + long_silence_us(rules)).max(open.answered_us + PATIENCE_US)
-}
-
 /// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
 pub(crate) fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
-    has_stalled(rules, open, now_us)
+    now_us >= (open.logged_us + long_silence_us(rules)).max(open.answered_us + PATIENCE_US)
         && (open.polled_us.is_some() || open.count_votes(Vote::is_against) > rules.faulty())
         && are_the_silent_gone(rules, roster, open, now_us)
 }

@@ -130,23 +130,20 @@ fn so_it_has_if_the_silent_answer_other_blocks() {
     assert_eq!(decision_while_they_answer_others(&mut net, block, &silent), Decision::Accept);
 }
 
-/// The last few of its order vote, so no walk has a margin.
+/// Those who wait for its data are silent, for as long as the store is given.
 #[test]
-fn a_block_that_no_quorum_answers_is_accepted_only_if_over_a_third_vouch_for_it_unopposed() {
-    for (validators, faulty) in [(4, 1), (6, 2), (30, 10), (31, 10)] {
-        let accepted_at_s = |further_ms: &[u64]| {
+fn the_vouches_of_a_third_accept_no_block_that_the_rest_may_lack() {
+    for (validators, faulty) in [(4, 1), (10, 3), (31, 10)] {
+        for wait_s in [15, 30, 60, 100] {
             let mut net = Net::new(validators, 1, validators - 1);
             let block = net.submit();
-            let times_ms = std::iter::repeat_n(&400, faulty).chain(further_ms);
-            let votes = net.order(block).into_iter().rev().zip(times_ms);
-            net.log(&Vec::from_iter(votes.map(|(by, &ms)| read(by, block, valid(ms)))));
-            (1..=60).find(|_| !net.wait(1).accepted.is_empty())
-        };
-        assert_eq!(accepted_at_s(&[1000]), Some(28), "of {validators}");
-        assert_eq!(accepted_at_s(&[1001]), None, "of {validators}");
-        assert_eq!(accepted_at_s(&[]), None, "of {validators}");
-        // Among fewer these votes are a quorum.
-        assert!(validators < 30 || accepted_at_s(&[400, 400, 1401]).is_none(), "of {validators}");
+            let order = net.order(block);
+            let (rest, served) = order.split_at(order.len() - faulty - 1);
+            net.read_all(served, block, valid(400));
+            assert!((0..wait_s).all(|_| net.wait(1).accepted.is_empty()), "of {validators}");
+            let verdict = net.log(&passes(rest, block, unable)).verdicts.remove(0);
+            assert_eq!(verdict.reason, Some(Reason::Unavailable));
+        }
     }
 }
 
