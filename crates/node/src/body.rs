@@ -38,7 +38,7 @@ pub struct Body {
     /// The leader holds finality back, so the era must not end here.
     pub puts_off_changes: bool,
     /// It counts only in this protocol's first height. See [`lattice_ledger::Ledger::has_motion_outdated_by`].
-    pub drops_producers_motions: bool,
+    pub drops_doubtful_motions: bool,
 }
 
 /// Reports or readings of one block name it once, which saves a third.
@@ -89,7 +89,7 @@ struct Packed {
     skipped: Signers,
     is_crowded: bool,
     puts_off_changes: bool,
-    drops_producers_motions: bool,
+    drops_doubtful_motions: bool,
 }
 
 impl Body {
@@ -110,7 +110,7 @@ impl Body {
             skipped: skipped.iter().copied().collect(),
             is_crowded,
             puts_off_changes: false,
-            drops_producers_motions: false,
+            drops_doubtful_motions: false,
         };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
@@ -121,8 +121,8 @@ impl Body {
     }
 
     /// Likewise.
-    pub fn dropping_producers_motions(bytes: &[u8]) -> Bytes {
-        Self::amended(bytes, |packed| Packed { drops_producers_motions: true, ..packed })
+    pub fn dropping_doubtful_motions(bytes: &[u8]) -> Bytes {
+        Self::amended(bytes, |packed| Packed { drops_doubtful_motions: true, ..packed })
     }
 
     fn amended(bytes: &[u8], amend: impl FnOnce(Packed) -> Packed) -> Bytes {
@@ -139,7 +139,7 @@ impl Body {
             skipped,
             is_crowded,
             puts_off_changes,
-            drops_producers_motions,
+            drops_doubtful_motions,
         } = postcard::from_bytes(bytes).ok()?;
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
@@ -160,7 +160,7 @@ impl Body {
             skipped: skipped.iter().collect(),
             is_crowded,
             puts_off_changes,
-            drops_producers_motions,
+            drops_doubtful_motions,
         })
     }
 

@@ -14,23 +14,24 @@ use lattice_protocol::{Change, Handover, Signers, ValidatorId};
 use std::sync::Arc;
 
 impl Ledger {
-    /// Whether it changed a shard that an older open motion gives a producer. A change before a shard's
-    /// first block left no trace in an earlier protocol's ledger, so this one's first batch must say so.
+    /// Whether it changed a shard or a seat that an older open motion is about. An earlier protocol's
+    /// ledger does not show which came first, so this one's first batch must say so.
     pub fn has_motion_outdated_by(&self, handover: &Handover) -> bool {
         let altered = Altered::by(&handover.changes);
         self.open_motions()
             .filter(|open| open.expires_us <= handover.header.time_us + OPEN_FOR_US)
-            .any(|open| new_producers(open).any(|change| altered.upsets(change)))
+            .any(|open| doubtful_changes(open).any(|change| altered.upsets(change)))
     }
 
-    pub fn drop_producers_motions(&mut self) {
+    pub fn drop_doubtful_motions(&mut self) {
         let open = &mut Arc::make_mut(&mut self.governance).open;
-        open.retain(|_, open| new_producers(open).next().is_none());
+        open.retain(|_, open| doubtful_changes(open).next().is_none());
     }
 }
 
-fn new_producers(open: &OpenMotion) -> impl Iterator<Item = &Change> {
-    open.motion.changes.iter().filter(|change| matches!(change, Change::Producer { .. }))
+fn doubtful_changes(open: &OpenMotion) -> impl Iterator<Item = &Change> {
+    let is_doubtful = |it: &&Change| it.shard().is_some() || it.unseats().is_some();
+    open.motion.changes.iter().filter(is_doubtful)
 }
 
 pub(super) fn inherit(ledger: &Inheritance) -> Governance {
@@ -114,6 +115,8 @@ fn may_undo_a_newer(ledger: &Inheritance, change: &Change) -> bool {
             let shard = shard.map(|old| recode::<Shard>(&(old, Lapsing::default())));
             shard.is_some_and(|it| it.has_changed_key())
         }
+        // The handovers tell about changes that are in force.
+        Change::Seat { .. } | Change::VacateSeat { .. } | Change::RetireShard { .. } => false,
         _ => return false,
     };
     let coming = old.scheduled.iter().flat_map(|passed| &passed.motion.changes);

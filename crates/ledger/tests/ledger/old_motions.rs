@@ -58,6 +58,43 @@ fn one_that_could_bring_back_a_replaced_key_or_address_is_dropped() {
 }
 
 #[test]
+fn so_is_one_that_would_expel_a_rescued_operator_or_retire_a_new_producer() {
+    let identity = keys(2, 0).new_identity().unwrap().1.clone();
+    for (stale, newer) in [
+        (Change::Seat { validator: 2, identity, address: "a:1".into() }, keys(2, 1)),
+        (Change::VacateSeat { validator: 2 }, keys(2, 1)),
+        (Change::RetireShard { shard: 0 }, Change::Producer { shard: 0, key: HexBytes([1; 32]) }),
+    ] {
+        let outlives_handover = |change: &Change, at_s: u64| {
+            let mut ledger = inherit(vec![stale.clone()], 300);
+            let header = Header { time_us: at_s * SECOND, ..Header::default() };
+            let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
+            let ((view, parent_view, stakes, state), changes) =
+                (<_>::default(), vec![change.clone()]);
+            let handover =
+                Handover { header, view, parent_view, certificate, stakes, state, changes };
+            if ledger.has_motion_outdated_by(&handover) {
+                ledger.drop_doubtful_motions();
+            }
+            ledger.open_motions().count() == 1
+        };
+        let outlives_passed = |change: &Change| {
+            let mut old = left_open(vec![stale.clone()], 300);
+            let motion = Motion { validator: 1, serial: 0, changes: vec![change.clone()] };
+            let scheduled = postcard::to_stdvec(&vec![(64u64, motion.id(), motion)]).unwrap();
+            Arc::make_mut(&mut old.governance).scheduled =
+                postcard::from_bytes(&scheduled).unwrap();
+            Ledger::from(old).open_motions().count() == 1
+        };
+        for at_s in [299, 300, 301] {
+            assert_eq!(outlives_handover(&newer, at_s), at_s < 300, "{stale:?}");
+            assert!(outlives_handover(&keys(1, 1), at_s), "{stale:?}");
+        }
+        assert!(!outlives_passed(&newer) && outlives_passed(&keys(1, 1)), "{stale:?}");
+    }
+}
+
+#[test]
 fn one_that_is_older_than_its_premises_can_show_is_dropped() {
     let producer = Change::Producer { shard: 0, key: HexBytes([1; 32]) };
     let new_rules = Change::Rules(rules(4, 1, 2));

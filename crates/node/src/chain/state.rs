@@ -144,8 +144,8 @@ impl State {
         if body.puts_off_changes {
             ledger.put_off_changes(self.header.height + 1);
         }
-        if body.drops_producers_motions && self.frozen.is_some() {
-            ledger.drop_producers_motions();
+        if body.drops_doubtful_motions && self.frozen.is_some() {
+            ledger.drop_doubtful_motions();
         }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
         let header =
