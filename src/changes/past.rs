@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{exit::Declined, remote::persist};
 use anyhow::ensure;
-use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, Motion, StakeChange};
+use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, Motion, Rules, StakeChange};
 
 /// Some seconds of hashing.
 const MOST_GUESSES: usize = 5_000_000;
@@ -65,10 +65,15 @@ impl Network {
                         continue;
                     }
                     is_in_doubt = is_forgotten(&motion);
+                    let earlier = handovers[..era].iter().flat_map(|it| &it.changes);
+                    let rules = self.succession.first().rules().after(earlier);
+                    let later =
+                        Vec::from_iter(handovers[era + 1..].iter().flat_map(|it| &it.changes));
                     // Another's motion with the same changes serves as well, for as long as they stand.
-                    if has_made_it(&motion, handover.header.height) || self.has_made(run) {
-                        let earlier = handovers[..era].iter().flat_map(|it| &it.changes);
-                        let rules = self.succession.first().rules().after(earlier);
+                    if has_made_it(&motion, handover.header.height)
+                        || self.has_made(run)
+                        || (is_in_doubt && run.iter().any(|it| has_effect_left(it, &rules, &later)))
+                    {
                         let fate = Fate::InForce { height: handover.header.height };
                         return Ok(Some(Shown::new(&motion, &rules).at(fate, 0, rules.quorum())));
                     }
@@ -114,9 +119,58 @@ fn undoes(later: &Change, change: &Change) -> bool {
     later.stake().is_some_and(reverses) || later.unseats() == Some(validator)
 }
 
+/// Whether the network still owes something to a change that was made under the rules `before`.
+fn has_effect_left(change: &Change, before: &Rules, later: &[&Change]) -> bool {
+    let mut later = later.iter().copied();
+    if let Some(StakeChange { validator, amount, .. }) = change.stake() {
+        let paid = later.clone().filter_map(Change::stake).filter(|it| it.validator == validator);
+        let left = paid.fold(amount, |sum, it| sum.saturating_add(it.amount));
+        return left.signum() == amount.signum() && later.all(|it| it.unseats() != Some(validator));
+    }
+    match *change {
+        Change::Rules(_) => {
+            let set = before.after([change]);
+            let now = set.after(later);
+            let [before, set, now] = [before, &set, &now].map(|it| serde_json::json!(it));
+            let mut rules = set.as_object().into_iter().flatten();
+            rules.any(|(name, value)| before[name] != *value && now[name] == *value)
+        }
+        Change::Seat { validator, .. } | Change::AddSeat { validator, .. } => {
+            later.all(|it| it.unseats() != Some(validator))
+        }
+        Change::AddShard { shard, .. } => later.all(|it| *it != Change::RetireShard { shard }),
+        _ => later.all(|it| !undoes(it, change)),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_payment_has_an_effect_until_all_of_it_is_reversed() {
+        let pay = |amount| Change::from(StakeChange { validator: 3, revision: 0, amount });
+        let rules = Rules::default();
+        for (later, is_left) in [(-1, true), (-499, true), (-500, false), (-501, false), (1, true)]
+        {
+            for sign in [1, -1] {
+                assert_eq!(
+                    has_effect_left(&pay(500 * sign), &rules, &[&pay(later * sign)]),
+                    is_left
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_rule_has_an_effect_until_that_same_rule_is_changed() {
+        let before = Rules::default();
+        let set =
+            |window_us, checkers| Change::Rules(Rules { window_us, checkers, ..before.clone() });
+        let change = set(30, before.checkers);
+        assert!(has_effect_left(&change, &before, &[&set(30, before.checkers + 1)]));
+        assert!(!has_effect_left(&change, &before, &[&set(31, before.checkers)]));
+    }
 
     #[test]
     fn a_change_of_stake_stands_until_it_is_reversed_or_its_operator_leaves() {
