@@ -11,3 +11,5 @@
 **Tests.** `a_payment_has_an_effect_until_all_of_it_is_reversed` and `a_rule_has_an_effect_until_that_same_rule_is_changed`.
 
 **Cost.** An old motion that was withdrawn is called in force while a part of an identical one stands. The old ledger does not say which of the two passed.
+
+**Rerun.** What first showed it passed once on real processes after the fix.

@@ -15,3 +15,5 @@
 **Test.** `the_vouches_of_a_third_accept_no_block_that_the_rest_may_lack`.
 
 **Cost.** Of four validators, with one down and one lane stuck, blocks again wait for either, or are rejected after five minutes (`known_issue_nor_does_a_stuck_lane_delay_one`).
+
+**Rerun.** What first showed it passed once on real processes after the fix.

@@ -11,3 +11,5 @@
 **Test.** `so_is_one_that_would_expel_a_rescued_operator_or_retire_a_new_producer`.
 
 **Cost.** Current motions of these kinds go with an outdated one, and a lying first leader can drop them. A handover does not say whose motion changed a seat's keys or address, so the holder's own change drops a rescue too, this once. All can be proposed again.
+
+**Rerun.** What first showed it passed once on real processes after the fix.
