@@ -18,7 +18,7 @@ use lattice_api::{
     limits::TESTIMONY_BYTES,
     wire::{ErrorBody, Status},
 };
-use lattice_protocol::{Anchor, Committee, Finality, Header};
+use lattice_protocol::{Anchor, Committee, Finality, Handover, Header};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
 use tokio::time::sleep;
@@ -42,13 +42,18 @@ impl Heard {
         finalized.or(self.proof.handovers.last().map(|it| it.header)).unwrap_or_default()
     }
 
-    /// For a node that has the first `known` handovers.
-    fn testimony(&self, held: &Held, known: u64) -> Testimony {
+    /// The stored ones after the first `known`, and then those that it was only told.
+    fn handovers(&self, held: &Held, known: u64) -> impl Iterator<Item = Handover> {
         let stored = held.succession.current().era();
         let own = held.succession.handovers(known..stored).map_while(Result::ok);
-        let heard = self.proof.handovers.iter().filter(|it| it.era() >= known.max(stored));
+        let heard = self.proof.handovers.iter().filter(move |it| it.era() >= known.max(stored));
+        own.chain(heard.cloned())
+    }
+
+    /// For a node that has the first `known` handovers.
+    fn testimony(&self, held: &Held, known: u64) -> Testimony {
         let newest = held.shown.iter().chain(&self.proof.finality).max_by_key(|it| it.header.view);
-        Testimony::within(TESTIMONY_BYTES, known, own.chain(heard.cloned()), newest.cloned())
+        Testimony::within(TESTIMONY_BYTES, known, self.handovers(held, known), newest.cloned())
     }
 }
 
@@ -110,7 +115,7 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
     loop {
         let (held, heard, anchor) = (held.clone(), heard.clone(), anchor.cloned());
         let part = blocking(move || match anchor {
-            Some(anchor) => testimony_until(anchor, &held, known),
+            Some(anchor) => testimony_until(anchor, &held, &heard, known),
             None => heard.testimony(&held, known),
         })
         .await;
@@ -128,11 +133,60 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
 }
 
 /// For a node of the history that `anchor` ended, which has the first `known` handovers.
-fn testimony_until(anchor: Anchor, held: &Held, known: u64) -> Testimony {
+fn testimony_until(anchor: Anchor, held: &Held, heard: &Heard, known: u64) -> Testimony {
     let Anchor { header, view, parent_view, certificate, .. } = anchor;
-    let stored = held.succession.handovers(known..held.succession.current().era());
-    let kept = stored.map_while(Result::ok).take_while(|it| it.view <= view);
+    let kept = heard.handovers(held, known).take_while(|it| it.view <= view);
     // Only a handover is finalized in a later view than its own.
     let finality = (view == header.view).then_some(Finality { header, parent_view, certificate });
     Testimony::within(TESTIMONY_BYTES, known, kept, finality)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::{Certificate, ERA_VIEWS, Genesis, HexBytes, Rules, Secret, VoteKind};
+    use lattice_store::{MemoryDisk, StoredSuccession};
+
+    #[test]
+    fn an_earlier_history_is_shown_the_handovers_that_were_only_heard() {
+        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+        let genesis = Genesis::for_test(1, rules, |seat| format!("10.0.0.{seat}:1"));
+        let genesis = Arc::new(Committee::new(genesis).unwrap());
+        let succession = StoredSuccession::open(genesis, Arc::new(MemoryDisk::new())).unwrap();
+        let held = Held { succession: succession.into(), newest: None, shown: None, fork: None };
+
+        let vote = Secret::test_validator(1, 0).vote(&VoteKind::Finalize.message(
+            6,
+            &<_>::default(),
+            9,
+            8,
+            &<_>::default(),
+        ));
+        let certificate = Certificate::aggregate(&[(0, vote)]).unwrap();
+        let header = |era| Header { view: era * ERA_VIEWS + 9, ..Header::default() };
+        let handovers = [0, 1].map(header).map(|header| Handover {
+            header,
+            view: header.view,
+            parent_view: 8,
+            certificate: certificate.clone(),
+            stakes: <_>::default(),
+            state: <_>::default(),
+            changes: Vec::new(),
+        });
+        let proof = Testimony { handovers: handovers.to_vec(), finality: None };
+        let anchor = Anchor {
+            header: header(2),
+            view: header(2).view,
+            parent_view: 8,
+            certificate,
+            notarized: None,
+            salt: HexBytes([0; 32]),
+            era_ends: <_>::default(),
+            forked: <_>::default(),
+            kept_roots: <_>::default(),
+        };
+        let shown = testimony_until(anchor, &held, &Heard { proof, committee: None }, 0);
+        assert_eq!(shown.handovers, handovers);
+        assert_eq!(shown.finality.map(|it| it.header), Some(header(2)));
+    }
 }
