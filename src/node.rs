@@ -93,6 +93,7 @@ pub fn run<E: Executor>(
         place(&config, &committee, known, &secrets).map(|(secret, listen)| (record, secret, listen))
     };
     let is_upgrading = Upgrade::is_due(&config, &committee);
+    let mut proved = None;
     if let Some(process) = process.as_mut().filter(|_| is_upgrading) {
         config.previous.iter().for_each(|_| source.make_way());
         let (record, _, listen) = prepare(false)?;
@@ -101,6 +102,7 @@ pub fn run<E: Executor>(
             return Ok(ExitCode::SUCCESS);
         };
         process.taken_over_at = shown.map_err(|cause| Unavailable(format!("{cause:#}")))?;
+        proved = Some(upgrade.into_proof_of_clients()).filter(|it| !it.is_empty());
     } else if process.is_some() && config.previous.is_some() {
         tracing::info!("{}", upgrade::SWITCHED);
     }
@@ -115,10 +117,16 @@ pub fn run<E: Executor>(
     if lanes > cores {
         tracing::warn!(lanes, cores, "more lanes than cores only delay reports: lower --lanes");
     }
-    if let Some(file) = &config.roster {
-        let watcher = Watcher::new(file.clone(), KeyFiles::beside(&config.key));
-        process.on_start = Some(Box::new(|node| watcher.spawn(node)));
-    }
+    let watcher =
+        config.roster.clone().map(|file| Watcher::new(file, KeyFiles::beside(&config.key)));
+    let proof = proved.clone();
+    process.on_start = Some(Box::new(|node| {
+        if let Some(proof) = proof {
+            // It is busy only with a proof that reaches as far.
+            _ = node.witness(proof.handovers, proof.finality);
+        }
+        watcher.map_or(Ok(()), |it| it.spawn(node))
+    }));
     let build = async || {
         if is_upgrading || config.previous.is_some() {
             let (node, keys) =
@@ -149,6 +157,9 @@ pub fn run<E: Executor>(
             tracing::info!(%key, %listen, "waiting for validators to give this key a seat at this address; they answer only a node of their own release");
         }
         let (heard, shown) = mpsc::channel();
+        if let Some(proof) = proved.clone().filter(|_| !is_seated) {
+            _ = heard.send(proof);
+        }
         let hearing = async move {
             let Some(listener) = listener else { return pending().await };
             hear_followers_without_a_seat(listener, known, move |news| _ = heard.send(news)).await

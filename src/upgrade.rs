@@ -20,7 +20,7 @@ use readiness::names_this_release;
 use roll_call::{ANSWERED_WITHIN, ASKED_AGAIN_AFTER, Asking, RollCall};
 use serde::Deserialize;
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     net::SocketAddr,
     path::Path,
     sync::{Arc, mpsc},
@@ -117,6 +117,8 @@ pub struct Upgrade<'a> {
     /// The last switch at which this node has waited for the others.
     mustered: Cell<Option<Switch>>,
     blind_stop: Cell<Option<BlindStop>>,
+    /// What clients have proved since the node last ran a child. It may not come again.
+    proved: RefCell<Testimony>,
 }
 
 impl Args {
@@ -156,6 +158,7 @@ impl<'a> Upgrade<'a> {
             latest_switch: <_>::default(),
             mustered: None.into(),
             blind_stop: None.into(),
+            proved: <_>::default(),
         }
     }
 
@@ -206,6 +209,20 @@ impl<'a> Upgrade<'a> {
         Ok(shown)
     }
 
+    /// For the node that takes the files.
+    pub fn into_proof_of_clients(self) -> Testimony {
+        self.proved.into_inner()
+    }
+
+    fn hear_clients(&self, proofs: &mpsc::Receiver<Testimony>, census: &mut Census) {
+        let mut proved = self.proved.borrow_mut();
+        for Testimony { handovers, finality } in proofs.try_iter() {
+            proved.handovers.extend_from_slice(&handovers);
+            proved.finality = finality.clone().or(proved.finality.take());
+            census.hear(handovers, finality);
+        }
+    }
+
     fn read_kept_handovers(&self, take: impl FnMut(Handover)) {
         if let Some(kept) = KeptHandovers::view(self.record) {
             Known::read_each(self.genesis.clone(), Arc::new(kept), take);
@@ -246,7 +263,10 @@ impl<'a> Upgrade<'a> {
             || call.census.shows_a_missed_upgrade()
             || (is_child_deaf && call.census.shows_a_forgotten_vote(me));
         let has_seat = me != NO_SEAT;
-        let has_previous = self.config.previous.is_some() && occasion != Occasion::Outdated;
+        // A child would refuse this release's record, or save it without its drafts.
+        let has_previous = self.config.previous.is_some()
+            && occasion != Occasion::Outdated
+            && !call.census.is_upgraded_without_folder();
         (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
     }
 
@@ -254,6 +274,7 @@ impl<'a> Upgrade<'a> {
     async fn choose(&self, occasion: Occasion) -> anyhow::Result<Course> {
         let (mut call, wait_begun) = (self.roll_call(self.listen)?, Notify::new());
         self.testify(&mut call.census)?;
+        self.proved.take();
         let (committee, (heard, proofs)) = (call.committee().clone(), mpsc::channel());
         let serving = async {
             wait_begun.notified().await;
@@ -267,6 +288,7 @@ impl<'a> Upgrade<'a> {
             course = self.listen_to_peers(&mut call, occasion, &wait_begun, &proofs) => course,
             failure = serving => match failure? {},
         };
+        self.hear_clients(&proofs, &mut call.census);
         self.mustered.set(self.standing_switch());
         course
     }
@@ -291,7 +313,7 @@ impl<'a> Upgrade<'a> {
     ) -> anyhow::Result<Course> {
         let (mut heard_previous_until, mut has_warned) = (Duration::ZERO, false);
         loop {
-            proofs.try_iter().for_each(|it| call.census.hear(it.handovers, it.finality));
+            self.hear_clients(proofs, &mut call.census);
             let ((me, standing), tally) = (self.standing(call, occasion), call.tally());
             let (seats, own) = (call.committee().seats().clone(), (me, standing.stance()));
             let is_spare = occasion == Occasion::Start && tally.previous >= seats.quorum();

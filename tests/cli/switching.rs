@@ -8,7 +8,8 @@ use lattice_api::{
 use lattice_node::THIS_RELEASE;
 use lattice_protocol::{Approval, Digest, Motion, Petition, Release, SNAPSHOT_HEIGHTS, Secret};
 use std::{
-    net::UdpSocket,
+    io::Write,
+    net::{TcpStream, UdpSocket},
     process::{Child, Command, Stdio},
     time::Duration,
 };
@@ -157,6 +158,39 @@ async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back()
     sleep(Duration::from_secs(12)).await;
     homes.start(3);
     assert!(!homes.runs_previous(1).await, "a witness that started late was not heard");
+}
+
+/// An upgrade by a restart of all leaves no switch, so only the record tells of it.
+#[tokio::test]
+async fn no_child_runs_on_a_record_that_this_release_has_used_with_a_lost_folder() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("rm -r 2/data");
+    homes.start_with_previous(2);
+    assert!(!homes.runs_previous(2).await);
+}
+
+#[tokio::test]
+async fn a_proof_that_ends_the_wait_for_a_release_reaches_the_node() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(1);
+    homes.agree_without_1().await;
+    homes.until(0, async |api| Some(api.status().await.ok()?.era == 1)).await;
+    let page: HandoverPage = homes.client(0).read("/v1/handovers").await.unwrap();
+    let proof = serde_json::json!({"handovers": [page.handovers[0]]});
+    (0..4).for_each(|node| homes.kill(node));
+
+    homes.start_with_previous(1);
+    homes.until(1, async |api| Some(api.status().await.is_ok())).await;
+    let (mut stream, body) = (TcpStream::connect(homes.address(1)).unwrap(), proof.to_string());
+    let head = "POST /v1/proofs HTTP/1.1\r\nconnection: close\r\ncontent-type: application/json";
+    write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+    assert!(!homes.runs_previous(1).await);
+    homes.until(1, async |_| Some(homes.folder.read("log1").contains("a new era has begun"))).await;
 }
 
 #[tokio::test]

@@ -44,6 +44,9 @@ pub struct Census {
     courier: Courier,
     /// The node's signing record has no vote for a later view. `None` if it says nothing.
     voted: Option<u64>,
+    is_upgraded_without_folder: bool,
+    /// A peer has shown a true draft of this release.
+    has_heard_new_draft: bool,
 }
 
 /// Stands for a seat. Its token then needs neither the seat's era nor the answer's source.
@@ -60,7 +63,12 @@ impl Census {
     ) -> Result<Self, NodeError> {
         let courier =
             Courier::new(None, stored_succession(genesis, handovers)?, seed, Instant::now());
-        Ok(Self { courier, voted: None })
+        Ok(Self {
+            courier,
+            voted: None,
+            is_upgraded_without_folder: false,
+            has_heard_new_draft: false,
+        })
     }
 
     pub fn succession(&self) -> &StoredSuccession {
@@ -80,9 +88,15 @@ impl Census {
         signing: Arc<dyn SigningDisk>,
         keys: impl FnOnce() -> Vec<Secret>,
     ) {
-        let voted = show_stored_lock(&mut self.courier, folder, &signing, keys);
-        self.voted = (voted > 0).then_some(voted);
+        let recalled = show_stored_lock(&mut self.courier, folder, &signing, keys);
+        self.voted = Some(recalled.voted).filter(|&it| it > 0);
+        self.is_upgraded_without_folder = recalled.is_upgraded_without_folder;
         self.courier.heed_locks(true);
+    }
+
+    /// Whether this release has used the node's signing record, with a folder that is gone.
+    pub fn is_upgraded_without_folder(&self) -> bool {
+        self.is_upgraded_without_folder
     }
 
     fn has_heard(&self, is_such: impl Fn(&CertifiedBallot) -> bool) -> bool {
@@ -95,7 +109,8 @@ impl Census {
         let own = self.courier.own_ballot();
         own.is_none_or(|it| it.protocol < PROTOCOL_VERSION)
             && self.courier.heeds_locks()
-            && self.has_heard(|it| it.ballot.protocol >= PROTOCOL_VERSION)
+            && (self.has_heard_new_draft
+                || self.has_heard(|it| it.ballot.protocol >= PROTOCOL_VERSION))
     }
 
     /// Whether it has been shown a vote of that seat's which the node's signing record lacks.
@@ -135,6 +150,10 @@ impl Census {
             return None;
         }
         self.courier.receive((datagram, source), Instant::now(), socket);
+        let is_wanted = |it: &CertifiedBallot| {
+            !self.has_heard_new_draft && it.ballot.protocol >= PROTOCOL_VERSION
+        };
+        self.has_heard_new_draft |= self.courier.take_draft(is_wanted, Instant::now()).is_some();
         let (answer, sender) = self.read_answer(datagram)?;
         // That node may know no address at which its own calls are heard.
         if answer.stance == Stance::Previous {

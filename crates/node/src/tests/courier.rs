@@ -1,13 +1,13 @@
 use super::{COMMITTEE, decoding::mutants};
 use crate::{
-    courier::{Courier, Sender},
+    courier::{Census, CensusAnswer, Courier, Sender, Stance},
     leavers::Word,
     timers::{SECOND, TICK},
 };
 use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::*;
-use lattice_store::{MemoryDisk, StoredSuccession};
+use lattice_store::{MemoryDisk, MemorySigningDisk, StoredSuccession};
 use std::{
     collections::BTreeSet,
     io,
@@ -534,4 +534,59 @@ fn known_issue_a_flood_from_many_hosts_keeps_no_witness_out() {
     }
     talk((&mut witness(lock(5, &VOTES)), 1, &mut joining), NONE_LOST, now);
     assert!(joining.courier.take_news(0).is_some(), "it is not heard");
+}
+
+fn witness_of_a_draft(protocol: u16, votes: [(ValidatorId, ValidatorId); 3]) -> Machine {
+    let notarize = Ballot::notarize(&Header::default(), 0);
+    let ballot = Ballot { kind: VoteKind::Draft, protocol, view: 5, ..notarize };
+    let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
+    let certificate = Certificate::aggregate(&votes.map(|(seat, key)| (seat, vote(key)))).unwrap();
+    witness(CertifiedBallot { ballot, certificate })
+}
+
+fn census() -> Census {
+    let (genesis, disk) = (Committee::clone(&COMMITTEE).into(), Arc::new(MemoryDisk::new()));
+    let mut census = Census::new(&genesis, disk.clone(), [7; 32]).unwrap();
+    census.testify(disk, Arc::new(MemorySigningDisk::default()), Vec::new);
+    census
+}
+
+/// Seat 1's `census` gets what the `witness` has `said`, and they talk on until both are silent.
+fn learns_of_the_upgrade(
+    mut census: Census,
+    mut witness: Machine,
+    mut said: Vec<Datagram>,
+) -> bool {
+    let own = CensusAnswer { seat: 1, stance: Stance::Either, era: 0 };
+    while let Some((_, datagram)) = said.pop() {
+        let mut sent = Sent::default();
+        census.receive((&datagram, witness.at), own, &mut sent);
+        for (_, answer) in sent.0 {
+            said.extend(witness.answers(&answer, home(1), Instant::now()));
+        }
+    }
+    census.shows_a_missed_upgrade()
+}
+
+#[test]
+fn a_true_draft_of_this_release_shows_a_missed_upgrade() {
+    let (new, forged) = (PROTOCOL_VERSION, [(0, 3), (2, 3), (3, 3)]);
+    for (protocol, votes, shows) in
+        [(new, VOTES, true), (new - 1, VOTES, false), (new, forged, false)]
+    {
+        let mut witness = witness_of_a_draft(protocol, votes);
+        let call = witness.call(1, Instant::now());
+        assert_eq!(learns_of_the_upgrade(census(), witness, call), shows, "{protocol} {votes:?}");
+    }
+}
+
+/// The child has the port that the witness calls, and 0.5.0 cannot read a draft. Its parent only asks.
+#[test]
+#[should_panic(expected = "the draft is not shown")]
+fn known_issue_a_draft_reaches_a_node_whose_child_runs() {
+    let (census, mut witness) = (census(), witness_of_a_draft(PROTOCOL_VERSION, VOTES));
+    let answers =
+        census.questions(3).map(|it| witness.answers(&it, home(1), Instant::now())).concat();
+    assert!(!answers.is_empty());
+    assert!(learns_of_the_upgrade(census, witness, answers), "the draft is not shown");
 }
