@@ -142,7 +142,8 @@ async fn neither_a_lost_folder_nor_a_snapshot_brings_the_previous_release_back()
     homes.until(FOLLOWER, async |api| Some(api.status().await.ok()?.era == 1)).await;
     (0..4).for_each(|node| homes.kill(node));
 
-    homes.shell("rm -r 2/data");
+    // Its record would tell of this release by itself.
+    homes.shell("rm -r 2/data; truncate -s 0 2/*.signed");
     homes.start_with_previous(2);
     assert!(!homes.runs_previous(2).await, "the handovers beside the record did not count");
     homes.kill(2);
