@@ -2,9 +2,10 @@
 
 use super::{
     DataSource, IsolatedSource,
-    call::{Call, Cancel, GRACE, LONGEST_FETCH, Outcome, Subject, start_runtime},
+    call::{Call, Cancel, GRACE, Outcome, Subject, start_runtime},
     errands::Errand,
     stock::{Action, Stock},
+    timer::{LOOK, Timer},
 };
 use crate::{Lanes, Output, Worker};
 use lattice_ledger::Ledger;
@@ -14,16 +15,13 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, Weak},
-    time::{Duration, Instant},
+    time::Instant,
 };
 use tokio::{
     runtime,
     sync::{mpsc, oneshot, watch},
     time::sleep,
 };
-
-/// How often the stock is asked about a fetch that has lasted for long.
-const LOOK: Duration = Duration::from_millis(250);
 
 /// Lanes that get each duty once its data has been fetched.
 pub struct Fetcher {
@@ -126,17 +124,15 @@ fn update(shared: &Weak<Mutex<Depot>>, news: impl FnOnce(&mut Depot)) {
     depot.lanes.stats.publish_fetches(depot.stock.figures());
 }
 
-/// By the real clock, so that a try which an outage has broken is made anew while the log stands still.
 async fn time_out(shared: Weak<Mutex<Depot>>, block: BlockRef) {
-    sleep(LONGEST_FETCH).await;
-    let is_over = || {
-        shared.upgrade().is_none_or(|depot| {
-            let mut depot = depot.lock().expect("nothing panics under this lock");
-            depot.stock.times_out(block) && depot.fetches.remove(&block).is_some()
-        })
-    };
-    while !is_over() {
+    let mut timer = Timer::default();
+    loop {
         sleep(LOOK).await;
+        let Some(depot) = shared.upgrade() else { return };
+        let mut depot = depot.lock().expect("nothing panics under this lock");
+        if timer.look(&mut depot.stock, block) {
+            return drop(depot.fetches.remove(&block));
+        }
     }
 }
 

@@ -15,6 +15,7 @@ mod process;
 mod stock;
 #[cfg(test)]
 mod tests;
+mod timer;
 mod triage;
 mod turn;
 

@@ -157,10 +157,11 @@ impl Need {
     }
 
     /// At the back of any queue.
-    fn owe_a_try(&mut self, shard: &Shard, now_us: u64) {
+    pub fn owe_a_try(&mut self, shard: &Shard, now_us: u64) {
         self.turn.begun_us = Some(now_us);
         let try_us = (shard.latest_fetch_us * 3 / 2).clamp(LEAST_WAIT_US, DATA_DUE_US);
-        (self.turn.owed_us, self.turn.is_overtaken) = (self.turn.owed_us.max(try_us), false);
+        self.turn.owed_us = self.turn.owed_us.max(try_us);
+        (self.turn.is_overtaken, self.turn.is_overtaken_in_its_shard) = (false, false);
     }
 
     pub fn note_served(&mut self, served: &Turn, took_us: u64, is_of_its_shard: bool) {
@@ -240,7 +241,9 @@ impl Need {
         self.tried_us >= Some(wait_us)
             && (self.turn.owed_us == 0
                 || self.turn.is_left_behind()
-                || ((self.turn.is_overtaken || shard.is_down()) && may_hurry && saves_the_minute))
+                || ((self.turn.is_overtaken_in_its_shard || shard.is_down())
+                    && may_hurry
+                    && saves_the_minute))
     }
 
     /// Whether all its time may have gone to a wait for a lock, after which a little more would do.

@@ -62,6 +62,10 @@ impl Stock {
         Self { me, ..Self::default() }
     }
 
+    pub fn now_us(&self) -> u64 {
+        self.now_us
+    }
+
     pub fn note_held(&mut self, held: Vec<Digest>) {
         held.into_iter().for_each(|salt| _ = self.kept.entry(salt).or_default());
     }
@@ -162,6 +166,14 @@ impl Stock {
         self.jam.end_silence(self.now_us);
         for (other, need) in &mut self.needs {
             need.note_served(turn, took_us, other.shard == block.shard);
+        }
+    }
+
+    /// Its try is ended since an outage may have broken it. Only the first such earns more time, or slow
+    /// heights would keep a missing block open for ever.
+    pub fn note_outage(&mut self, block: BlockRef) {
+        if let Some(need) = self.needs.get_mut(&block).filter(|it| it.errors == 0) {
+            need.owe_a_try(self.places.of(block.shard), self.now_us);
         }
     }
 

@@ -5,10 +5,13 @@ mod blocking;
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
 
-use super::stock::{Action, Stock};
+use super::{
+    stock::{Action, Stock},
+    timer::Timer,
+};
 use harness::{Net, read, signed, unable, valid};
 use lattice_planner::{Planner, Pool};
-use lattice_protocol::{Block, BlockRef, Decision, Digest, ValidatorId};
+use lattice_protocol::{Block, BlockRef, Decision, Digest, Entry, ValidatorId};
 use std::ops::Range;
 
 /// With the seconds that one request takes by itself.
@@ -344,4 +347,43 @@ fn other_shards_successes_do_not_make_a_hanging_one_late() {
         let wait_s = among_forty_shards_s(store);
         assert!(wait_s < 60, "{store:?}: {wait_s} s");
     }
+}
+
+#[test]
+fn a_quick_shard_does_not_show_that_another_stands_in_no_queue() {
+    for (each_s, count) in [(4, 22), (8, 12), (13, 7)] {
+        longest_wait_s(Store::InTurn(each_s), 100, |now_s| match (now_s, now_s % 6) {
+            (0, _) => Vec::from_iter((0..count).map(|slot| block(0, slot))),
+            (_, 0) => vec![Block { units: CACHED, ..block(1, now_s as u32) }],
+            _ => Vec::new(),
+        });
+    }
+}
+
+#[test]
+fn tries_that_an_outage_may_have_broken_are_made_anew_while_the_log_stands_still() {
+    let (mut net, mut planner, mut stock) = (Net::new(4, 1, 3), Planner::default(), Stock::new(0));
+    let blocks = [0, 1, 2].map(|shard| block(shard, 0));
+    let (mut entries, mut begun) = (blocks.map(|it| Entry::Block(signed(it))).to_vec(), 0);
+    while begun < blocks.len() {
+        let effects = net.after(500_000, &std::mem::take(&mut entries));
+        planner.follow(&net.ledger, &effects);
+        stock.follow(&net.ledger, planner.agenda(&net.ledger, 0));
+        begun += stock.actions().len();
+    }
+    stock.note_fetch(blocks[0].reference(), Ok(()), 0);
+    for block in &blocks[1..] {
+        let mut timer = Timer::default();
+        assert_eq!((1..999).find(|_| timer.look(&mut stock, block.reference())), Some(120));
+    }
+}
+
+/// It follows the log no further than its handover.
+#[test]
+#[should_panic(expected = "the data stays")]
+fn known_issue_a_leaver_releases_its_data() {
+    let mut stock = Stock::new(4);
+    stock.note_held(vec![block(0, 0).salt]);
+    stock.follow(&Net::new(4, 1, 3).ledger, <_>::default());
+    assert!(matches!(stock.actions()[..], [Action::Release(_)]), "the data stays");
 }

@@ -24,8 +24,10 @@ pub(super) struct Turn {
     pub begun_us: Option<u64>,
     /// For how much longer the source has to be tried, for what other fetches have taken of it.
     pub owed_us: u64,
-    /// One that came later has been served, so it stands in no queue.
+    /// One that came later has been served, so it stands in no queue that all shards have in common.
     pub is_overtaken: bool,
+    /// Nor in one at its own shard's store.
+    pub is_overtaken_in_its_shard: bool,
     shares_us: ByLine<u64>,
     yardsticks: ByLine<Yardstick>,
 }
@@ -67,6 +69,7 @@ impl Turn {
         self.owed_us =
             if was_ahead && self.begun_us.is_some() { DATA_DUE_US } else { self.owed_us };
         self.is_overtaken |= !was_ahead;
+        self.is_overtaken_in_its_shard |= !was_ahead && is_of_its_shard;
         was_ahead
     }
 

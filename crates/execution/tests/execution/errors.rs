@@ -253,6 +253,19 @@ fn known_issue_so_do_twelve_shards_that_begin_to_hang() {
     assert!(wait_us < 60 * SECOND, "a good block is late");
 }
 
+/// A shard is charged only after its own first crash.
+#[test]
+#[should_panic(expected = "a good block is late")]
+fn known_issue_crashes_on_five_shards_leave_a_sixth_its_minute_however_slowly_workers_start() {
+    const START_S: usize = 20;
+    let crashes = (1..=5).map(|shard| of_shard(shard, duty(Check, shard.into(), 300_000)));
+    let duties = Vec::from_iter(crashes.chain([duty(Check, 10, 300_000)]));
+    let begun = order_of_work(&mut Bench::with(&[]), &duties);
+    let wait_s = START_S * begun.iter().position(|&slot| slot == 10).unwrap();
+    assert!(wait_s <= 100, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a good block is late");
+}
+
 #[test]
 fn shards_that_keep_ending_the_worker_share_a_quarter_of_a_full_lane() {
     for shards in [1, 3, 10] {
