@@ -173,7 +173,7 @@ impl Depot {
             if let Err(error) = outcome {
                 tracing::warn!(%salt, %error, "could not release a block's data; a restart tries again");
             }
-            depot.stock.note_release(salt);
+            depot.stock.note_release();
         });
         let (subject, call) = (Subject { block: None, salt }, Call::Release(salt));
         _ = self.source.send(Errand { subject, call, cancel, tell: Box::new(drop), then });

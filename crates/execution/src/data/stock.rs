@@ -14,8 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The verdict that a node works from may yet be lost with its batch, and its peers may be behind.
 const KEPT_FOR_US: u64 = 10_000_000;
-/// At once. One that takes 2 s must still keep up with 40 shards, or the store would fill.
-const MOST_RELEASES: usize = 16;
 
 pub(super) enum Action {
     /// [`Stock::note_fetch`] must follow, even if it is cancelled.
@@ -39,7 +37,7 @@ pub(super) struct Stock {
     places: Places,
     /// The salts whose data the source may have, and since when no validator has needed each.
     kept: BTreeMap<Digest, Option<u64>>,
-    releasing: BTreeSet<Digest>,
+    releasing: Option<Digest>,
     drought: Drought,
     jam: Jam,
     figures: LaneFigures,
@@ -218,8 +216,8 @@ impl Stock {
         self.places.count(under_way.map(|(block, _)| block.shard));
     }
 
-    pub fn note_release(&mut self, salt: Digest) {
-        self.releasing.remove(&salt);
+    pub fn note_release(&mut self) {
+        self.releasing = None;
     }
 
     /// Call it after each of the above.
@@ -231,10 +229,11 @@ impl Stock {
         }
         self.pass_on_the_hopeless(&mut actions);
         self.begin(&mut actions);
-        let is_due = |us: &u64| self.now_us >= us + KEPT_FOR_US;
-        let unused = self.kept.extract_if(.., |_, us| us.as_ref().is_some_and(is_due));
-        for (salt, _) in unused.take(MOST_RELEASES - self.releasing.len()) {
-            actions.extend(self.releasing.insert(salt).then_some(Action::Release(salt)));
+        if self.releasing.is_none() {
+            let is_due = |us: &u64| self.now_us >= us + KEPT_FOR_US;
+            let mut unused = self.kept.extract_if(.., |_, us| us.as_ref().is_some_and(is_due));
+            self.releasing = unused.next().map(|(salt, _)| salt);
+            actions.extend(self.releasing.map(Action::Release));
         }
         actions
     }
@@ -258,7 +257,7 @@ impl Stock {
         });
         for duty in duties {
             let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
-            let is_free = !self.releasing.contains(&need.salt);
+            let is_free = self.releasing != Some(need.salt);
             if need.try_begin(duty, is_free, self.places.of(duty.block.shard), self.now_us) {
                 self.kept.insert(need.salt, None);
                 let holders = need.holders_for(self.me);

@@ -55,7 +55,7 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
                         );
                         entries.push(unable(*id, block));
                     }
-                    Action::Release(salt) => stock.note_release(salt),
+                    Action::Release(_) => stock.note_release(),
                 }
             }
             wishes.retain(|&(owner, block), (_, began_s)| {
