@@ -6,6 +6,6 @@
 
 **Fix.** After a call that seemed to yield, the same thread spins for 2 ms in our own code. If it loses its core over 16 times there too, the yields do not count. The earlier trial had used another thread, which the scheduler favoured as a newcomer.
 
-**Test.** `nor_is_losing_it_to_very_many_such`.
+**Test.** `nor_is_losing_it_to_very_many_such`, which was not seen to fail without the fix. The tester's script then accepted all its blocks, in one run.
 
 **Cost.** An executor that waits by yielding, against the contract, can hide its time beside a waking neighbour.

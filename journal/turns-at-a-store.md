@@ -46,3 +46,16 @@ One request has thus had at most 31 s alone, and that only if all other shards w
 
 **Tests.** In `crates/execution/src/data/tests.rs` and `tests/blocking.rs`, ten failed without the fix: the six that had been expected to fail, and `a_fetch_that_hangs_under_a_lock…`, `nor_does_a_source_with_a_time_limit…`, `the_ledger_waits_for_a_backlog…` and `a_store_that_falls_silent_within_a_burst…`.
 The test of the lock replaces one that asked only for the time at which it is found. Three tests that counted on four places for a burst now expect one.
+
+## What it caused
+
+A tester (a model that wrote none of the code) found the first, second and last on real nodes. The third showed in `so_they_do_on_a_very_slow_one_that_falls_silent`, after unrelated changes.
+
+| How it showed | Cause | Fix | Test, which failed without it |
+|---|---|---|---|
+| After an outage of 45 s, good blocks were rejected | Excuses run on log time, so a broken try was never made anew | A try during which the log has stood still for 6 s ends at 30 s, as before (`timer.rs`) | `tries_that_an_outage_may_have_broken…` |
+| A quick shard undid the excuse of another's queue | Any later success counted as overtaking | Only the shard's own does | `a_quick_shard_does_not_show…` |
+| A slow store's outage cost 98 s | Blocks waited for the share of a fetch that had been nearly alone | At 50 s, 30 s of silence suffice for blocks that came one by one | That test |
+| A missing block took 119 s beside another shard's slow backlog | Probably that the queue might be common to both | None | None |
+
+The table above was measured before these.
