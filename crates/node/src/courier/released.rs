@@ -60,6 +60,11 @@ impl Courier {
         }
     }
 
+    /// No earlier release runs a network that began under this one.
+    pub(super) fn may_have_released_nodes(&self) -> bool {
+        self.succession().current().genesis().version < lattice_protocol::PROTOCOL_VERSION
+    }
+
     /// A node of the old release calls back at the source, so it need not know this one's address.
     pub(super) fn offer_released_locks(&self, to: Sender, socket: &mut dyn Socket) {
         if self.shows_a_lock() {
