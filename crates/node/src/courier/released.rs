@@ -60,9 +60,11 @@ impl Courier {
         }
     }
 
-    /// No earlier release runs a network that began under this one.
-    pub(super) fn may_have_released_nodes(&self) -> bool {
-        self.succession().current().genesis().version < lattice_protocol::PROTOCOL_VERSION
+    /// Before any handover, old nodes know this one's address and call it themselves. It needs their
+    /// testimony only while its own lock is of their protocol.
+    pub(super) fn must_call_the_old_release(&self) -> bool {
+        self.era() > 0
+            || self.own_ballot().is_some_and(|it| it.protocol < lattice_protocol::PROTOCOL_VERSION)
     }
 
     /// A node of the old release calls back at the source, so it need not know this one's address.
