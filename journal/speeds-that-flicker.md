@@ -60,7 +60,7 @@ By arithmetic, probes take a fifth of a lane while its speed flickers. On any la
 Periods of 1 to 30 ms, whose spells are as long as a few probes. No probe can then say what speed the work beside it met. Overlong blocks are misread
 there a little more often than before: 9 of 400 against 1. `known_issue_spells_of_a_few_probes…` is expected to fail.
 
-## A floor for even units
+## A floor for even units, which was undone
 
 Overlong blocks read short where slices met the fast spells and their probes the slow ones. So once a run's probe has doubled or halved 24 times, it counts for at least its
 quickest pace at its quickest probe. Each cell is misreadings of 200 newly drawn profiles, as above.
@@ -71,6 +71,10 @@ quickest pace at its quickest probe. Each cell is misreadings of 200 newly drawn
 | **The floor** | 1 / 0 | 13 / 0 | 5 / 0 | Unchanged |
 | A probe's plain time, with no filter | 0 / 58 | 3 / 17 | 4 / 1 | 0 / 1, 24 / 4, 12 / 1 |
 
-A floor on every run made a single change of speed read too long, and one after eight jumps still misread a good block. `no_flicker_makes_an_overlong_block…` has the 3, and the known issue's test now bounds the other counts.
+A floor on every run made a single change of speed read too long, and one after eight jumps still misread a good block. The known issue's test now bounds the other counts.
+
+**Why it was undone.** The check `whole-tests` then failed in three tests of `honest_machines.rs`: under a plain jitter of 0.3 to 0.5, good blocks were rejected and honest validators suspected.
+Such noise makes a probe double or halve too, and the quickest of many noisy probes is far quicker than the machine. The floor divided by it. All three fail with the floor and pass without it, with no other change.
+It had been judged on throttles alone. Noise is the commoner fault, so the 3 of 200 are back: `known_issue_no_flicker_of_5_to_12_ms…` bounds them, and the other periods must still have none.
 
 `a_short_block_of_even_units…` failed in 12 of 1,500 runs under load. Its own burst uses up the discount of 3 ms, and each of those runs had met over 0.5 ms of real interrupts besides. It now runs on a virtual clock.

@@ -15,8 +15,6 @@ const CHANGE: f64 = 1.25;
 pub(crate) const BURST: Duration = Duration::from_millis(3);
 /// A shorter slice's pace is not worth a probe. A run begins with several.
 const TELLING_SLICE_US: u64 = 10_000;
-/// A run has met a flicker if its probe has changed by this factor so many times.
-const FLICKER: (f64, usize) = (2.0, 24);
 
 fn differ(one: f64, other: f64) -> bool {
     one.max(other) > CHANGE * one.min(other)
@@ -137,20 +135,7 @@ impl Timesheet {
             entry.length(scale)
         });
         let gross = lengths.sum();
-        Length { gross, net: (gross - self.noise()).max(self.length_at_best()) }
-    }
-
-    /// While the speed flickers, a slice can meet fast spells and its probes slow ones, again and again.
-    /// But the quickest even units and the quickest probe have then both met the best speed.
-    fn length_at_best(&self) -> f64 {
-        let has_jumped = |[a, b]: [f64; 2]| a.max(b) > FLICKER.0 * a.min(b);
-        if self.entries.iter().filter(|entry| has_jumped(entry.probes_ns)).count() < FLICKER.1 {
-            return 0.0;
-        }
-        let even = self.entries.iter().filter_map(|it| it.slice.steps).filter(|it| it.are_even);
-        let pace = even.clone().map(|it| it.calm_us as f64 / it.count as f64).reduce(f64::min);
-        let probe_ns = self.entries.iter().flat_map(|it| it.probes_ns).fold(f64::MAX, f64::min);
-        pace.unwrap_or(0.0) * even.map(|it| it.count as f64).sum::<f64>() / probe_ns
+        Length { gross, net: gross - self.noise() }
     }
 
     /// Only slices at a known speed are compared, or a change of speed would pass for noise.
