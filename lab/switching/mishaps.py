@@ -302,9 +302,7 @@ STORIES = [
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
-KNOWN_ISSUES: list[Callable[[Scene], None]] = [
-    the_old_release_goes_back_beside_a_moved_witness_of_the_other,
-]
+KNOWN_ISSUES: list[Callable[[Scene], None]] = []
 """These are expected to break (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,

@@ -94,6 +94,8 @@ pub struct Summary {
     pub was_late: bool,
     /// For a verdict, or for a machine to take part again, while P5 applied.
     pub longest_wait_ms: u64,
+    /// From one healed machine's serving a verdict until they all did, while P5 applied.
+    pub longest_lag_ms: u64,
     /// When P5 began to apply, the work that waited for the slowest lane that a quorum needed.
     pub backlog_ms: u64,
     /// From when P5 applied until all healed machines served a verdict on every block.

@@ -58,6 +58,14 @@ fn with_slow_syncs_on_every_node() {
     assert_in_time(|validators| slow_syncs(validators, 2000));
 }
 
+/// A quarter of the nodes have no client that waits, as when theirs only polls.
+#[test]
+fn slow_syncs_keep_no_node_from_showing_what_is_final() {
+    let lag_ms = |seed| recover(&struck(4, seed, slow_syncs(4, 200))).longest_lag_ms;
+    let lags_ms: Vec<_> = (0..8).into_par_iter().map(lag_ms).collect();
+    assert!(lags_ms.iter().all(|&it| it < 1500), "{lags_ms:?}");
+}
+
 #[test]
 fn with_long_delays() {
     assert_in_time(|_| vec![weather(0.01, 1200, 100)]);

@@ -101,6 +101,10 @@ impl World<'_> {
         let mut longest = debt.since(newest.max(self.swapped_at));
         for made in self.clients.made.iter().filter(is_awaited) {
             longest = longest.max(debt.since(made.at));
+            if let Some(decided) = self.history.decided.get(&made.block) {
+                self.summary.longest_lag_ms =
+                    debt.since(decided.at).max(self.summary.longest_lag_ms);
+            }
             if let Some(kind) = made.kind {
                 let of_kind = &mut self.summary.longest_waits_ms[kind as usize];
                 *of_kind = debt.since(made.at).max(*of_kind);

@@ -60,13 +60,6 @@ impl Courier {
         }
     }
 
-    /// Before any handover, old nodes know this one's address and call it themselves. It needs their
-    /// testimony only while its own lock is of their protocol.
-    pub(super) fn must_call_the_old_release(&self) -> bool {
-        self.era() > 0
-            || self.own_ballot().is_some_and(|it| it.protocol < lattice_protocol::PROTOCOL_VERSION)
-    }
-
     /// A node of the old release calls back at the source, so it need not know this one's address.
     pub(super) fn offer_released_locks(&self, to: Sender, socket: &mut dyn Socket) {
         if self.shows_a_lock() {
