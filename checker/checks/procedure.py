@@ -14,6 +14,8 @@ from checker.formats import Json, Place
 RATIOS_PPM = range(100_000, 10_000_001)
 DUE_AGE_US = 55_000_000
 LEAST_DUE_AGE_US = 45_000_000
+STEP_MARGIN = 4
+"""Two heights in a row may each take so many times the mean. Among eight, none can take more."""
 PATIENCE_US = 12_000_000
 REJECTING_MARGIN = 33
 
@@ -58,10 +60,18 @@ def _by_block(answers: list[Json]) -> defaultdict[Place, list[Json]]:
     return grouped
 
 
-def _latest_protocol(history: History) -> int:
+def _headers(history: History) -> list[Json]:
     proofs = [seen.verdict["proof"] for seen in history.sightings if seen.verdict.get("proof")]
-    versions = [formats.header_version(proof["finality"]["header"]) for proof in proofs]
-    return max([int(history.genesis["version"]), *versions])
+    handovers = [handover["header"] for handover, _ in history.handovers]
+    return [proof["finality"]["header"] for proof in proofs] + handovers
+
+
+def _latest_protocol(history: History, at_us: float = inf) -> int:
+    """That can have made the height of this log time. Protocols never go back."""
+    versions = [(it["time_us"], formats.header_version(it)) for it in _headers(history)]
+    first = int(history.genesis["version"])
+    last = max([first, *(version for _, version in versions)])
+    return max(first, min([last, *(version for us, version in versions if us >= at_us)]))
 
 
 def _near_limit_us(rules: Json) -> int:
@@ -149,15 +159,27 @@ def _may_be_cut(history: History, verdict: Json, votes: list[Json]) -> bool:
     )
 
 
-def _due_age_us(history: History, verdict: Json) -> int:
-    """Protocol 6 keeps six heights of the minute. Any log time seen limits the last one."""
-    if _latest_protocol(history) < 6:
-        return DUE_AGE_US
-    times_us = [status.answer["time_us"] for status in history.statuses]
+def _longest_step_us(history: History, verdict: Json) -> int:
+    """The most that the shorter of the last two heights before its close can have taken."""
+    closed_us: int = verdict["closed_us"]
+    seen = [(status.answer["time_us"], status.answer["height"]) for status in history.statuses]
+    times_us = [us for us, _ in seen] + [verdict["disputed_us"]]
     times_us += [it[key] for it in history.verdicts.values() for key in ("logged_us", "closed_us")]
-    earlier_us = [us for us in (*times_us, verdict["disputed_us"]) if us < verdict["closed_us"]]
-    height_us: int = verdict["closed_us"] - max(earlier_us, default=verdict["closed_us"])
-    return min(DUE_AGE_US, max(LEAST_DUE_AGE_US, 60_000_000 - 6 * height_us))
+    last_us: int = max((us for us in times_us if us < closed_us), default=closed_us)
+    before = max((it for it in seen if it[0] < last_us), default=None)
+    after = min((it for it in seen if it[0] >= closed_us), default=None)
+    if before is None or after is None or after[1] <= before[1]:
+        return closed_us - last_us
+    by_mean_us: int = STEP_MARGIN * (after[0] - before[0]) // (after[1] - before[1])
+    return min(closed_us - last_us, by_mean_us)
+
+
+def _due_age_us(history: History, verdict: Json) -> int:
+    """Protocol 6 keeps six heights of the minute."""
+    if _latest_protocol(history, verdict["closed_us"]) < 6:
+        return DUE_AGE_US
+    left_us = 60_000_000 - 6 * _longest_step_us(history, verdict)
+    return min(DUE_AGE_US, max(LEAST_DUE_AGE_US, left_us))
 
 
 def _check_window(history: History, verdict: Json, votes: list[Json], findings: Findings) -> None:

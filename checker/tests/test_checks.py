@@ -24,6 +24,16 @@ from checker.tests.sample import (
 THIRTY = [(0.0, frozenset(range(30)))]
 
 
+def broken_by_a_cut(history: History, closed_ms: int) -> list[str]:
+    """A bad block's dispute opens at an age of 30 s, and ends then without a quorum."""
+    cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": closed_ms * 1000}
+    reports = [evidence("checker", report(1, "unfinished", guarded=True))]
+    history.verdicts = {(0, 2): verdicts()[2] | cut | {"reports": reports}}
+    findings = Findings()
+    procedure.check(history, findings)
+    return findings.broken()
+
+
 class Checks(unittest.TestCase):
     def test_the_sample_passes_and_exercises_every_check(self) -> None:
         findings = check_record(Sample().record(), [])
@@ -80,14 +90,28 @@ class Checks(unittest.TestCase):
             (6, 54_200, 54_999, ["window"]),
             (6, 35_000, 44_999, ["window"]),
         ):
-            history, findings = History(Sample().record(), []), Findings()
+            history = History(Sample().record(), [])
             history.genesis = history.genesis | {"version": version}
             history.statuses[0].answer["time_us"] = seen_ms * 1000
-            cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": closed_ms * 1000}
-            reports = [evidence("checker", report(1, "unfinished", guarded=True))]
-            history.verdicts = {(0, 2): verdicts()[2] | cut | {"reports": reports}}
-            procedure.check(history, findings)
-            self.assertEqual(findings.broken(), broken)
+            self.assertEqual(broken_by_a_cut(history, closed_ms), broken)
+
+    def test_an_upgrade_to_protocol_6_excuses_no_window_that_closed_before_it(self) -> None:
+        for last_old_ms, broken in ((47_999, []), (48_000, ["window"])):
+            history = History(Sample().record(), [])
+            history.genesis = history.genesis | {"version": 5}
+            *_, old, new = (it.verdict for it in history.sightings if "proof" in it.verdict)
+            old["proof"]["finality"]["header"] |= {"version": 5, "time_us": last_old_ms * 1000}
+            new["proof"]["finality"]["header"] |= {"version": 6, "time_us": 90_000_000}
+            self.assertEqual(broken_by_a_cut(history, 48_000), broken)
+
+    def test_quick_heights_that_were_seldom_seen_are_not_taken_for_a_slow_one(self) -> None:
+        for heights, broken in ((5, []), (20, []), (21, ["window"]), (40, ["window"])):
+            history = History(Sample().record(), [])
+            history.genesis = history.genesis | {"version": 6}
+            history.statuses[0].answer |= {"time_us": 40_000_000, "height": 100}
+            history.statuses[1].answer |= {"time_us": 41_000_000, "height": 101}
+            history.statuses[2].answer |= {"time_us": 50_000_000, "height": 100 + heights}
+            self.assertEqual(broken_by_a_cut(history, 48_000), broken)
 
     def test_a_few_false_readings_excuse_no_short_window(self) -> None:
         cut = {"logged_us": 0, "disputed_us": 30_000_000, "closed_us": 55_000_000}
