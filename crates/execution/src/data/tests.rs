@@ -12,7 +12,7 @@ use super::{
 use harness::{Net, read, signed, unable, valid};
 use lattice_planner::{Planner, Pool};
 use lattice_protocol::{Block, BlockRef, Decision, Digest, Entry, ValidatorId};
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 /// With the seconds that one request takes by itself.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,20 +23,30 @@ enum Store {
     /// It serves the first four slots, and hangs on the rest.
     FallingSilent(u64),
     Hanging,
-    /// Like [`Self::SharingALine`], behind a source that ends each try after `limit_s`.
-    Impatient {
-        each_s: u64,
-        limit_s: u64,
-    },
     /// It hangs on shard 0, and is distant for the others.
     LackingAShard(u64),
     /// It serves in turn, a second each, and hangs on the third block of shard 0.
     JammedByOne,
+    /// It is distant, but serves nothing while it hangs on that block.
+    DistantUntilJammed(u64),
     /// Like [`Self::SharingALine`], but that is the most, and blocks have all sizes.
     SharingUnevenly(u64),
     /// With the requests that it serves in a second, side by side or in turn.
     NarrowLine(u64),
     FewThreads(usize),
+}
+
+/// A store, and the seconds after which its client ends each try by itself.
+#[derive(Clone, Copy)]
+struct Source {
+    store: Store,
+    limit_s: u64,
+}
+
+impl From<Store> for Source {
+    fn from(store: Store) -> Self {
+        Self { store, limit_s: u64::MAX }
+    }
 }
 
 /// The units of a block that any store serves at once.
@@ -52,7 +62,10 @@ impl Store {
     fn hangs_on(self, block: BlockRef) -> bool {
         matches!((self, block.slot), (Self::Hanging, _) | (Self::FallingSilent(_), 4..))
             || matches!((self, block.shard), (Self::LackingAShard(_), 0))
-            || (self, block.shard, block.slot) == (Self::JammedByOne, 0, 2)
+            || matches!(
+                (self, block.shard, block.slot),
+                (Self::JammedByOne | Self::DistantUntilJammed(_), 0, 2)
+            )
     }
 
     fn size_of(self, block: BlockRef) -> f64 {
@@ -67,12 +80,16 @@ impl Store {
                 (usize::MAX, each_s as f64)
             }
             Self::InTurn(each_s) => (1, each_s as f64),
-            Self::SharingALine(each_s)
-            | Self::SharingUnevenly(each_s)
-            | Self::Impatient { each_s, .. } => (usize::MAX, (each_s * count) as f64),
+            Self::SharingALine(each_s) | Self::SharingUnevenly(each_s) => {
+                (usize::MAX, (each_s * count) as f64)
+            }
             Self::Hanging => (0, 0.0),
             Self::JammedByOne => {
                 (requests.iter().take(1).filter(|it| !self.hangs_on(it.block)).count(), 1.0)
+            }
+            Self::DistantUntilJammed(each_s) => {
+                let is_jammed = requests.iter().any(|it| self.hangs_on(it.block));
+                (if is_jammed { 0 } else { usize::MAX }, each_s as f64)
             }
             Self::NarrowLine(rate) => (usize::MAX, count as f64 / rate as f64),
             Self::FewThreads(threads) => (threads, 1.0),
@@ -87,23 +104,43 @@ fn block(shard: u16, slot: u32) -> Block {
     Block { shard, slot, units: 1000, salt, result: salt }
 }
 
-/// The longest wait for a verdict among four validators, of the `blocks` that come in each second.
-/// None may pass on any, unless the store hangs.
-fn longest_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
-    longest_wait_among_s(Net::new(4, 1, 3), 0..4, store, seconds, blocks)
+#[derive(Default)]
+struct Ending {
+    longest_wait_s: u64,
+    /// The good blocks on which any validator has passed.
+    passed_on: BTreeSet<BlockRef>,
 }
 
-fn longest_wait_among_s(
-    mut net: Net,
-    living: Range<ValidatorId>,
-    store: Store,
+impl Ending {
+    #[track_caller]
+    fn longest_wait_if_right_s(self, store: Store) -> u64 {
+        assert_eq!(self.passed_on.len(), 0, "a good block is passed on: {store:?}");
+        self.longest_wait_s
+    }
+}
+
+/// The longest wait for a verdict among four validators, of the `blocks` that come in each second.
+/// None may pass on any, unless the store hangs.
+fn longest_wait_s(
+    source: impl Into<Source>,
     seconds: u64,
     blocks: impl Fn(u64) -> Vec<Block>,
 ) -> u64 {
+    let source = source.into();
+    play(Net::new(4, 1, 3), 0..4, source, seconds, blocks).longest_wait_if_right_s(source.store)
+}
+
+fn play(
+    mut net: Net,
+    living: Range<ValidatorId>,
+    Source { store, limit_s }: Source,
+    seconds: u64,
+    blocks: impl Fn(u64) -> Vec<Block>,
+) -> Ending {
     let mut planner = Planner::default();
     let mut entries = Vec::new();
     let mut validators = Vec::from_iter(living.map(|id| (id, Stock::new(id), Vec::new())));
-    let (mut open, mut longest_s) = (Vec::new(), 0);
+    let (mut open, mut longest_s, mut passed_on) = (Vec::new(), 0, BTreeSet::new());
     for now_s in 0..2000 {
         open.extend(blocks(now_s).into_iter().filter(|_| now_s < seconds).map(|it| (it, now_s)));
         let waited =
@@ -117,12 +154,14 @@ fn longest_wait_among_s(
         planner.follow(&net.ledger, &effects);
         for verdict in &effects.verdicts {
             let is_accepted = verdict.decision == Decision::Accept;
-            assert!(is_accepted || store.hangs_on(verdict.block()), "{store:?}: {verdict:?}");
+            let is_lacking =
+                store.hangs_on(verdict.block()) || passed_on.contains(&verdict.block());
+            assert!(is_accepted || is_lacking, "{store:?}: {verdict:?}");
             let is_it = |it: &mut (Block, u64)| it.0.reference() == verdict.block();
             longest_s = longest_s.max(now_s - open.extract_if(.., is_it).next().unwrap().1);
         }
         if open.is_empty() && now_s >= seconds {
-            return longest_s;
+            return Ending { longest_wait_s: longest_s, passed_on };
         }
         for (id, stock, requests) in &mut validators {
             stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
@@ -132,8 +171,7 @@ fn longest_wait_among_s(
             }
             requests.retain(|it| {
                 let age_s = now_s - it.began_s;
-                let is_late = matches!(store, Store::Impatient { limit_s, .. } if age_s >= limit_s)
-                    || (age_s >= 30 && stock.times_out(it.block));
+                let is_late = age_s >= limit_s || (age_s >= 30 && stock.times_out(it.block));
                 is_late.then(|| stock.note_fetch(it.block, Err("late".into()), 0)).is_none()
             });
             for action in stock.actions() {
@@ -148,7 +186,7 @@ fn longest_wait_among_s(
                         stock.note_fetch(block, Err("cancelled".into()), 0);
                     }
                     Action::Pass(block) => {
-                        assert!(store.hangs_on(block), "a good block is passed on at {now_s} s");
+                        passed_on.extend((!store.hangs_on(block)).then_some(block));
                         entries.push(unable(*id, block));
                     }
                     Action::Release(_) => stock.note_release(),
@@ -161,8 +199,8 @@ fn longest_wait_among_s(
     panic!("{} blocks are still open: {store:?}", open.len());
 }
 
-fn after_a_burst_s(store: Store, count: u32) -> u64 {
-    longest_wait_s(store, 1, |_| Vec::from_iter((0..count).map(|slot| block(0, slot))))
+fn after_a_burst_s(source: impl Into<Source>, count: u32) -> u64 {
+    longest_wait_s(source, 1, |_| Vec::from_iter((0..count).map(|slot| block(0, slot))))
 }
 
 #[test]
@@ -178,20 +216,20 @@ fn a_burst_on_a_slow_store_is_fetched_whole_and_in_time() {
 #[test]
 #[should_panic(expected = "leaves the log no time")]
 fn known_issue_every_burst_on_any_store_leaves_five_seconds_for_the_log() {
-    for store in (1..=29).map(Store::Distant).chain([Store::Hanging]) {
-        for count in [5, 12, 24] {
-            let wait_s = after_a_burst_s(store, count);
-            assert!(wait_s < 55, "{count} blocks on {store:?}: {wait_s} s leaves the log no time");
-        }
-    }
+    let stores = (1..=29).map(Store::Distant).chain([Store::Hanging]);
+    let wait_s =
+        stores.flat_map(|it| [5, 12, 24].map(|count| after_a_burst_s(it, count))).max().unwrap();
+    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 55, "{wait_s} s leaves the log no time");
 }
 
 /// The door lets them in a few at a time, and they then wait for places.
 #[test]
 #[should_panic(expected = "a block is late")]
 fn known_issue_so_is_a_burst_of_over_two_minutes_blocks() {
-    let mut stores = (1..=29).map(Store::Distant);
-    assert!(stores.all(|store| after_a_burst_s(store, 24) < 60), "a block is late");
+    let wait_s = (1..=29).map(|it| after_a_burst_s(Store::Distant(it), 24)).max().unwrap();
+    assert!(wait_s < 75, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a block is late: {wait_s} s");
 }
 
 #[test]
@@ -228,13 +266,13 @@ fn nor_do_blocks_of_all_sizes() {
 #[test]
 fn nor_does_a_source_with_a_time_limit_of_its_own() {
     for (each_s, limit_s) in (1..=7).flat_map(|each_s| [(each_s, 10), (2 * each_s, 30)]) {
-        after_a_burst_s(Store::Impatient { each_s, limit_s }, 20);
+        after_a_burst_s(Source { store: Store::SharingALine(each_s), limit_s }, 20);
     }
 }
 
 #[test]
 fn the_ledger_waits_for_a_backlog_that_takes_over_five_minutes() {
-    assert!(after_a_burst_s(Store::InTurn(20), 40) > 300);
+    assert!((301..=800).contains(&after_a_burst_s(Store::InTurn(20), 40)));
 }
 
 #[test]
@@ -256,17 +294,18 @@ fn known_issue_a_store_that_falls_silent_after_slow_answers_makes_no_verdict_lat
 
 fn among_a_hundred_s(store: Store, checkers: u16, dead: ValidatorId) -> u64 {
     let burst = |_| Vec::from_iter((0..12).map(|slot| block(0, slot)));
-    longest_wait_among_s(Net::new(100, 3, checkers), dead..100, store, 1, burst)
+    play(Net::new(100, 3, checkers), dead..100, store.into(), 1, burst)
+        .longest_wait_if_right_s(store)
 }
 
 /// A rejection takes more passes than its first validators can give.
 #[test]
-#[should_panic(expected = "Hanging: ")]
+#[should_panic(expected = "a block is late")]
 fn known_issue_those_who_are_asked_after_others_have_passed_keep_the_minute() {
-    for store in [Store::Hanging, Store::FallingSilent(3), Store::FallingSilent(20)] {
-        let wait_s = among_a_hundred_s(store, 7, 0);
-        assert!(wait_s < 60, "{store:?}: {wait_s} s");
-    }
+    let waits_s = [Store::Hanging, Store::FallingSilent(3), Store::FallingSilent(20)]
+        .map(|store| among_a_hundred_s(store, 7, 0));
+    assert!(waits_s.iter().all(|&wait_s| wait_s < 100), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&wait_s| wait_s < 60), "a block is late: {waits_s:?}");
 }
 
 /// Stand-ins for the dead are asked after 20 s or more, and then need the store's time too.
@@ -278,9 +317,9 @@ fn known_issue_a_burst_on_a_store_that_hangs_keeps_its_minute_with_a_third_down(
     assert!(waits_s.iter().all(|&wait_s| wait_s < 60), "a block is late: {waits_s:?}");
 }
 
-fn among_forty_shards_s(store: Store) -> u64 {
+fn among_forty_shards_s(source: impl Into<Source>) -> u64 {
     let due = |now_s| (0..40).filter(move |&shard| u64::from(shard) % 6 == now_s % 6);
-    longest_wait_s(store, 180, |now_s| {
+    longest_wait_s(source, 180, |now_s| {
         // The planner first learns how short the blocks are.
         let units = if now_s < 12 { CACHED } else { 1000 };
         Vec::from_iter(due(now_s).map(|shard| Block { units, ..block(shard, now_s as u32 / 6) }))
@@ -311,16 +350,31 @@ fn so_they_do_on_a_very_slow_one_that_falls_silent() {
 }
 
 #[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_so_they_do_if_its_source_ends_each_try_after_30_s() {
+    let waits_s = [20, 25]
+        .map(|it| among_forty_shards_s(Source { store: Store::FallingSilent(it), limit_s: 30 }));
+    assert!(waits_s.iter().all(|&it| it < 300), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&it| it < 60), "a rejection is late: {waits_s:?}");
+}
+
+#[test]
 fn forty_shards_that_overload_one_store_lose_no_block() {
-    for store in [Store::NarrowLine(5), Store::FewThreads(4), Store::FewThreads(3)] {
-        assert!(among_forty_shards_s(store) > 60, "{store:?} is not overloaded");
+    for (store, most_s) in
+        [(Store::NarrowLine(5), 80), (Store::FewThreads(4), 80), (Store::FewThreads(3), 170)]
+    {
+        let wait_s = among_forty_shards_s(store);
+        assert!(wait_s > 60, "{store:?} is not overloaded");
+        assert!(wait_s < most_s, "{store:?}: {wait_s} s");
     }
 }
 
 #[test]
 fn nor_do_they_if_their_backlog_takes_over_five_minutes() {
-    among_forty_shards_s(Store::FewThreads(2));
-    among_forty_shards_s(Store::NarrowLine(2));
+    for (store, most_s) in [(Store::FewThreads(2), 360), (Store::NarrowLine(2), 540)] {
+        let wait_s = among_forty_shards_s(store);
+        assert!(wait_s < most_s, "{store:?}: {wait_s} s");
+    }
 }
 
 /// A line that is overloaded sevenfold from the start answers nothing for over 30 s, like one that is cut.

@@ -135,12 +135,16 @@ fn endless_loading_returns_after_every_slice() {
 
 #[test]
 fn a_short_block_of_even_units_is_cut_so_that_a_disturbed_part_shows() {
-    // Its own burst uses up the whole discount, so a real interrupt would count in full.
-    QUIET.set(Some(Duration::ZERO));
     let unit_us = |unit| if unit >= 300 { 50 } else { 5 };
-    let slices = slices(Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None }, 400, 99);
+    let run = || slices(Burner::<true> { begin_us: 0, loads: 0, unit_us, fuel: None }, 400, 99);
+    QUIET.set(Some(Duration::ZERO));
+    let quiet = run();
     QUIET.set(None);
-    assert!(time_us(&slices) < 4000, "7 ms, of which 2 ms are work: {slices:?}");
+    // Its own burst uses up the whole discount, so a real interrupt counts in full.
+    let real = (0..5).map(|_| run()).min_by_key(|slices| time_us(slices)).unwrap();
+    for slices in [quiet, real] {
+        assert!(time_us(&slices) < 4000, "7 ms, of which 2 ms are work: {slices:?}");
+    }
 }
 
 #[test]

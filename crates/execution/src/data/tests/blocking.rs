@@ -13,6 +13,10 @@ use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 
 /// Like [`longest_wait_s`], but no fetch heeds its cancellation, and blocks are logged as they come.
 fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> u64 {
+    play_blocking(store, blocks).longest_wait_if_right_s(store)
+}
+
+fn play_blocking(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> Ending {
     let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
     let mut validators = [0, 1, 2, 3]
         .map(|id| (id, Stock::new(id), Errands::default(), Vec::new(), BTreeMap::new()));
@@ -20,15 +24,17 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
     let mut wishes = BTreeMap::new();
     let ((told, progress), (answered, answers)) = (mpsc::channel(), mpsc::channel());
     let (mut entries, mut open, mut longest_s) = (Vec::new(), BTreeMap::new(), 0);
+    let mut passed_on = BTreeSet::new();
     for now_s in 0..600 {
-        for block in blocks(now_s) {
-            open.insert(block.reference(), now_s);
-            entries.push(Entry::Block(signed(block)));
-        }
+        open.extend(blocks(now_s).into_iter().map(|it| (it.reference(), (it, now_s))));
+        // The ledger takes only so many of a shard's blocks at once.
+        let sent = open.values().map(|&(block, _)| block);
+        let unlogged = sent.filter(|it| net.ledger.open_block(it.shard, it.slot).is_none());
+        entries.extend(unlogged.map(|block| Entry::Block(signed(block))));
         let effects = net.after(1_000_000, &std::mem::take(&mut entries));
         planner.follow(&net.ledger, &effects);
         for verdict in &effects.verdicts {
-            longest_s = longest_s.max(now_s - open.remove(&verdict.block()).unwrap());
+            longest_s = longest_s.max(now_s - open.remove(&verdict.block()).unwrap().1);
         }
         for (id, stock, errands, requests, calls) in &mut validators {
             stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
@@ -49,10 +55,7 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
                     }
                     Action::Cancel(block) => drop(wishes.remove(&(*id, block))),
                     Action::Pass(block) => {
-                        assert!(
-                            store.hangs_on(block),
-                            "a good block is passed on at {now_s} s: {store:?}"
-                        );
+                        passed_on.extend((!store.hangs_on(block)).then_some(block));
                         entries.push(unable(*id, block));
                     }
                     Action::Release(_) => stock.note_release(),
@@ -84,7 +87,7 @@ fn longest_blocking_wait_s(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> 
         }
     }
     assert!(open.is_empty(), "{} blocks are still open: {store:?}", open.len());
-    longest_s
+    Ending { longest_wait_s: longest_s, passed_on }
 }
 
 /// It looks like a call that hangs under a lock, so the source is opened again.
@@ -117,4 +120,27 @@ fn a_fetch_that_hangs_under_a_lock_costs_no_other_block_its_verdict_or_its_minut
         let waits_s = [longest_blocking_wait_s(store, blocks), longest_wait_s(store, 90, blocks)];
         assert!(waits_s.iter().all(|&it| it < 60), "{shards} shards: {waits_s:?}");
     }
+}
+
+/// Twenty shards, whose fetches take 5 s side by side until then.
+#[test]
+#[should_panic(expected = "good blocks are passed on")]
+fn known_issue_a_fetch_that_hangs_under_a_lock_costs_no_verdict_on_a_distant_store() {
+    let endings = [0, 1, 2].map(|apart_s| {
+        let blocks = |now_s: u64| {
+            let due = (0..20).filter(|&it| now_s < 120 && now_s % 6 == u64::from(it) * apart_s % 6);
+            Vec::from_iter(due.map(|shard| block(shard, now_s as u32 / 6)))
+        };
+        let store = Store::DistantUntilJammed(5);
+        [play_blocking(store, blocks), play(Net::new(4, 1, 3), 0..4, store.into(), 120, blocks)]
+    });
+    let figures = endings.map(|both| both.map(|it| (it.passed_on.len(), it.longest_wait_s)));
+    // Of 400 blocks.
+    let is_bounded = |[blocking, other]: &[(usize, u64); 2]| {
+        blocking.0 < 350 && blocking.1 < 140 && other.0 < 80 && other.1 < 60
+    };
+    assert!(figures.iter().all(is_bounded), "it has grown worse: {figures:?}");
+    let figures = figures.as_flattened();
+    assert!(figures.iter().all(|&it| it.0 == 0), "good blocks are passed on: {figures:?}");
+    assert!(figures.iter().all(|&it| it.1 < 60), "a block is late: {figures:?}");
 }
