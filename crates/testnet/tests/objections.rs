@@ -36,6 +36,35 @@ fn a_third_that_objects_and_reports_rejects_no_good_block() {
     assert_none_rejected(scenario, Timing::default());
 }
 
+/// The cells of the table in `docs/promises.md` that are within the minute.
+#[test]
+fn silent_objectors_make_no_block_late_while_they_are_few_or_slow() {
+    let slow = Timing { height_interval: Some(Duration::from_secs(2)), ..Timing::default() };
+    let (usual, longest) = ("300ms", "2s");
+    for (count, per_minute, work, timing) in [
+        (60, 400, usual, Timing::default()),
+        (60, 400, usual, slow),
+        (60, 400, longest, Timing::default()),
+        (200, 400, usual, Timing::default()),
+        (299, 20, usual, slow),
+        (299, 60, usual, Timing::default()),
+    ] {
+        let text = format!(
+            "seed = 34
+            duration = '5m'
+            traffic.work = '{work}'
+            groups.objectors.count = {count}
+            [[event]]
+            at = '10s'
+            kind = 'false-invalid'
+            group = 'objectors'
+            per_minute = {per_minute}
+            silent = true"
+        );
+        assert_none_rejected(Scenario::parse(&text).unwrap(), timing);
+    }
+}
+
 /// Every machine becomes eight times slower, so verdicts are minutes late. They must still be right.
 fn overloaded(seed: u64) -> Summary {
     let text = "duration = '90s'\nnetwork = { validators = 34, shards = 14, checkers = 11 }\n\
