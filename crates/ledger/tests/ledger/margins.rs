@@ -345,11 +345,14 @@ fn a_plain_vouch_anywhere_backs_a_bad_block_on_which_a_quorum_has_voted() {
 
 #[test]
 fn an_old_bad_block_is_disputed_only_if_plain_vouches_backed_it_and_someone_objects() {
-    for (plain, is_objected_to) in [(2, true), (3, false), (3, true)] {
+    // A young one's dispute takes fewer vouches, and is otherwise the same.
+    let young = [(0, 3, false), (0, 3, true)];
+    let old = [(12, 2, true), (12, 3, false), (12, 3, true)];
+    for (age_s, plain, is_objected_to) in old.into_iter().chain(young) {
         let mut net = Net::new(900, 3, 30);
         let block = net.submit();
         let order = net.order(block);
-        net.wait(12);
+        net.wait(age_s);
         net.read_all(&order[plain..3], block, valid(900));
         net.report_all(&[&order[..plain], &order[9..12]].concat(), block, valid(900));
         let verdicts = net.read_until_band(block, overrun()).verdicts;

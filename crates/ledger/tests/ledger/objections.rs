@@ -195,6 +195,22 @@ fn a_bad_blocks_dispute_that_opens_late_and_gets_no_quorum_keeps_its_minute() {
     }
 }
 
+/// The ledger counts its age from the logging, since only peers' words tell of the time before.
+#[test]
+#[should_panic(expected = "the verdict is late")]
+fn known_issue_so_it_does_after_a_wait_at_the_door() {
+    const AT_THE_DOOR_MS: u64 = 6000;
+    let cases = [500, 1000, 2000].into_iter().flat_map(|it| (10..45).map(move |s| (it, s)));
+    let waits_ms = cases.map(|(step_ms, classed_s)| {
+        let verdict = unanswered_dispute(step_ms, classed_s, 3);
+        assert_eq!(verdict.decision, Decision::Reject);
+        AT_THE_DOOR_MS + (verdict.closed_us - verdict.logged_us) / 1000 + 5 * step_ms
+    });
+    let wait_ms = waits_ms.max().unwrap();
+    assert!(wait_ms <= 60_000 + AT_THE_DOOR_MS, "it has grown worse: {wait_ms} ms");
+    assert!(wait_ms <= 60_000, "the verdict is late: {wait_ms} ms");
+}
+
 /// The sample has the data after one fetch. The others begin theirs at the dispute, or by an age of 10 s.
 #[test]
 fn under_any_window_those_outside_the_sample_have_time_to_fetch() {

@@ -1,6 +1,9 @@
 //! Blocks that an earlier protocol left open, at any age and with a third still down.
 
-use crate::harness::*;
+use crate::{
+    changes::{approvals, arrivals, seat},
+    harness::*,
+};
 use lattice_frozen::{
     FrozenLedger, Inheritance,
     protocol_2::{self as old, Bequest},
@@ -154,7 +157,7 @@ fn rules_that_only_a_release_allowed_still_give_verdicts() {
     }
 }
 
-/// A network of protocol 3. `net` shows what an upgrade would make of it now.
+/// A network of protocol 3 or 5. `net` shows what an upgrade would make of it now.
 struct Released {
     frozen: FrozenLedger,
     header: Header,
@@ -162,10 +165,9 @@ struct Released {
 }
 
 impl Released {
-    fn new(rules: Rules) -> Self {
-        let genesis =
-            Genesis { version: 3, ..Genesis::for_test(0, rules.clone(), |_| String::new()) };
-        let header = Header { version: 3, ..Header::default() };
+    fn new(version: u16, rules: Rules) -> Self {
+        let genesis = Genesis { version, ..Genesis::for_test(0, rules.clone(), |_| String::new()) };
+        let header = Header { version, ..Header::default() };
         Self { frozen: FrozenLedger::genesis(&genesis).unwrap(), header, net: Net::cold(rules) }
     }
 
@@ -179,9 +181,21 @@ impl Released {
         };
         let (beacon, packed_reports) =
             ((self.header.digest(), Signature::default()), [(); 0].to_vec());
-        let body = (beacon, Vec::from_iter(entries), packed_reports, petitions, Signers::default());
-        self.frozen =
-            self.frozen.replay(&self.header, &postcard::to_stdvec(&body).unwrap()).unwrap().0;
+        let (packed, skipped) =
+            ((beacon, Vec::from_iter(entries), packed_reports), Signers::default());
+        let (readings, is_crowded, puts_off_changes) = ([(); 0].to_vec(), false, false);
+        let body = match self.header.version {
+            3 => postcard::to_stdvec(&(packed, petitions, skipped)),
+            _ => postcard::to_stdvec(&(
+                packed,
+                readings,
+                petitions,
+                skipped,
+                is_crowded,
+                puts_off_changes,
+            )),
+        };
+        self.frozen = self.frozen.replay(&self.header, &body.unwrap()).unwrap().0;
         self.net.ledger = Ledger::from(self.frozen.inheritance());
     }
 
@@ -199,7 +213,7 @@ impl Released {
 
 #[test]
 fn nothing_that_protocol_3_held_is_lost() {
-    let mut old = Released::new(rules(30, 3, 10));
+    let mut old = Released::new(3, rules(30, 3, 10));
     old.log(Vec::from_iter((0..30).map(|by| old.net.hello(by, PROBE_NS))), &[]);
     let (closed, slashed) = old.dispute(0);
     old.log(old.net.unreported(closed).into_iter().map(|by| report(by, closed, valid(400))), &[]);
@@ -207,7 +221,7 @@ fn nothing_that_protocol_3_held_is_lost() {
     let second_version = report(objector, disputed, valid(400));
     let changes = vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }];
     let motion = Petition::Motion(signed(Motion { validator: 0, serial: 0, changes }));
-    let petitions = [vec![motion.clone()], crate::changes::approvals(&motion, 1..19)].concat();
+    let petitions = [vec![motion.clone()], approvals(&motion, 1..19)].concat();
     old.log([second_version, Entry::Block(signed(block(1, 0))), old.net.lanes(5, 3)], &petitions);
     (0..20).for_each(|_| old.log([], &[]));
 
@@ -229,7 +243,7 @@ fn nothing_that_protocol_3_held_is_lost() {
     };
     assert_eq!([0, 3].map(other), [Refusal::OtherBlock.into(), Admissibility::Admissible]);
 
-    net.ledger.govern(100, &crate::changes::approvals(&motion, 19..20));
+    net.ledger.govern(100, &approvals(&motion, 19..20));
     assert_eq!((net.ledger.scheduled().len(), net.ledger.next_serial(0)), (1, 1));
     // The dispute is 21 s old, and has a whole window.
     assert_eq!(net.wait(30).verdicts, []);
@@ -238,6 +252,42 @@ fn nothing_that_protocol_3_held_is_lost() {
         Vec::from_iter(verdicts.iter().map(|it| (it.decision, &it.slashed[..]))),
         [(Accept, &[objector][..])]
     );
+}
+
+/// One of five vouches for an overlong block at height 62 of protocol 5, and is to lose its seat at 64.
+/// The others run the block after an upgrade. Returns whether the liar is slashed.
+fn is_leaver_slashed(liar: ValidatorId, upgrade_height: u64) -> bool {
+    let mut old = Released::new(5, rules(5, 1, 1));
+    let motion = Petition::from(signed(old.net.ledger.proposal(0, vec![seat(liar, 0)])));
+    let petitions = [vec![motion.clone()], approvals(&motion, 1..4), arrivals(&motion)].concat();
+    old.log(Vec::from_iter((0..5).map(|by| old.net.hello(by, PROBE_NS))), &petitions);
+    (2..=60).for_each(|_| old.log([], &[]));
+    old.log([Entry::Block(signed(block(0, 0)))], &[]);
+    let block = block(0, 0).reference();
+    old.log([report(liar, block, valid(900))], &[]);
+    (63..=upgrade_height).for_each(|_| old.log([], &[]));
+
+    let (mut net, honest) = (old.net, Vec::from_iter((0..5).filter(|&it| it != liar)));
+    assert_eq!(net.ledger.scheduled().is_empty(), upgrade_height >= 64);
+    let mut verdicts = net.read_all(&honest, block, overrun()).verdicts;
+    verdicts.extend(net.report_all(&honest, block, overrun().guarded()).verdicts);
+    let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(60));
+    assert!(verdict.decision == Reject && verdict.slashed.iter().all(|&it| it == liar));
+    assert_eq!(net.ledger.validator(liar).slashes > 0, upgrade_height < 64, "the wrong operator");
+    !verdict.slashed.is_empty()
+}
+
+#[test]
+fn a_leaver_that_lied_under_protocol_5_is_slashed_if_it_still_has_its_seat() {
+    assert!((0..5).all(|liar| is_leaver_slashed(liar, 63)));
+}
+
+/// That protocol's handover dropped its vote, and a report without one makes no backer.
+#[test]
+#[should_panic(expected = "lying backers go free")]
+fn known_issue_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
+    let free = Vec::from_iter((0..5).filter(|&liar| !is_leaver_slashed(liar, 64)));
+    assert_eq!(free, [0; 0], "lying backers go free");
 }
 
 /// Validator 0 has vouched for the block and validator 1 has timed out. These others then measure it.
