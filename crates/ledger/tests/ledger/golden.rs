@@ -1,7 +1,7 @@
 //! Pins the ledger's rules and the encoding of its state (`crates/ledger/README.md`). If a digest here
 //! changes, nodes of two builds would disagree: that needs a new protocol version.
 //!
-//! `UPDATE_GOLDEN=1 cargo test -p lattice-ledger golden` writes the digests anew.
+//! For a protocol that is not yet released, `UPDATE_GOLDEN=1` writes the digests anew.
 
 use crate::{
     changes::{approvals, arrivals, seat},
@@ -14,6 +14,7 @@ use std::{collections::BTreeSet, fmt::Write};
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ledger/golden.txt");
 const VALIDATORS: ValidatorId = 900;
 const HEIGHTS: u32 = 448;
+const LAST_RELEASED: u16 = 6;
 const HEIGHTS_PER_LINE: u32 = 32;
 /// The height before which the bench's first term passes.
 const LEAP: u32 = 400;
@@ -219,7 +220,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         Disputed Refused(MayNotOpen) Refused(NoBand) Refused(OutsideBand)";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+    if PROTOCOL_VERSION > LAST_RELEASED && std::env::var_os("UPDATE_GOLDEN").is_some() {
         std::fs::write(FILE, &lines).unwrap();
     }
     assert_eq!(lines, std::fs::read_to_string(FILE).unwrap());

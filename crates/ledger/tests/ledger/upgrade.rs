@@ -313,7 +313,7 @@ fn an_earlier_protocols_unslashed_party_may_still_vouch_but_force_no_second_reje
     }
 }
 
-/// Its plain timeout is the same as a liar's, and P3 lets the block pass only if it is slashed.
+/// Its plain timeout is the same as a liar's. To spare it, the ledger would have to reject the block.
 #[test]
 #[should_panic(expected = "an honest lane is slashed")]
 fn known_issue_an_earlier_protocols_honest_objector_is_not_slashed() {
