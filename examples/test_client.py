@@ -2,7 +2,9 @@
 
 import copy
 import io
+import itertools
 import json
+import random
 import tempfile
 import unittest
 from email.message import Message
@@ -170,6 +172,36 @@ class VectorTest(unittest.TestCase):
         with mock.patch("client.request", side_effect=answers):
             verdict = client.await_verdict("", VECTORS["block"]["json"], 2)
         self.assertEqual(verdict, VECTORS["verdict_of_era_2"])
+
+
+class ProxyTest(unittest.TestCase):
+    """A proxy takes its backends in turn, and all but one are away."""
+
+    def verdict_through(self, backends: int, sound: int) -> client.Json:
+        turns, is_logged = itertools.cycle(range(backends)), False
+
+        def request(_url: str, body: client.Json | None = None) -> client.Json | None:
+            nonlocal is_logged
+            if next(turns) != sound:
+                return None
+            if body:
+                is_logged = True
+                return {"status": "logged"}
+            return VECTORS["verdict"] if is_logged else None
+
+        with (
+            mock.patch("client.request", request),
+            mock.patch("time.sleep"),
+            mock.patch("time.monotonic", side_effect=itertools.count()),
+        ):
+            return client.await_verdict("", VECTORS["block"]["json"])
+
+    def test_the_block_reaches_the_sound_one_wherever_its_turn_is(self) -> None:
+        random.seed(1)
+        for backends in range(2, 7):
+            for sound in range(backends):
+                with self.subTest(backends=backends, sound=sound):
+                    self.assertEqual(self.verdict_through(backends, sound), VECTORS["verdict"])
 
 
 class SharedFolderTest(unittest.TestCase):
