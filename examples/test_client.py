@@ -186,7 +186,7 @@ class ProxyTest(unittest.TestCase):
                 return None
             if body:
                 is_logged = True
-                return {"status": "logged"}
+                return {"status": "counted"}
             return VECTORS["verdict"] if is_logged else None
 
         with (
