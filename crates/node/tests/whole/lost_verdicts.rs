@@ -84,17 +84,21 @@ async fn a_backup_s_node_catches_up_and_gives_back_what_it_has_though_later_verd
     }
 }
 
+async fn wipe_the_first_and_go_on(cluster: &mut Cluster) {
+    cluster.kill(0);
+    cluster.machines[0].disk = <_>::default();
+    cluster.start(0, None);
+    pass(20).await;
+    cluster.produce(6).await;
+    pass(50).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_short_backup_gives_back_what_it_has_though_all_hashes_are_lost_too() {
     let all = &[DataFile::Verdicts, DataFile::Tree, DataFile::Index][..];
     for (files, rounds) in [(BOTH, 7), (all, 10)] {
         let (mut cluster, newer) = restored_from_a_backup(files, 10_000, rounds).await;
-        cluster.kill(0);
-        cluster.machines[0].disk = <_>::default();
-        cluster.start(0, None);
-        pass(20).await;
-        cluster.produce(6).await;
-        pass(50).await;
+        wipe_the_first_and_go_on(&mut cluster).await;
         for node in 0..4 {
             assert_eq!(cluster.node(node).archive().len(), newer.end + 24);
             assert_eq!(unproved(&cluster, node), Vec::from_iter(newer.clone()), "node {node}");
@@ -106,12 +110,7 @@ async fn a_short_backup_gives_back_what_it_has_though_all_hashes_are_lost_too() 
 /// between too, which are lost everywhere.
 async fn around_a_loss(rounds: u32) -> (Cluster, Vec<u64>) {
     let (mut cluster, newer) = restored_from_a_backup(BOTH, 10_000, rounds).await;
-    cluster.kill(0);
-    cluster.machines[0].disk = <_>::default();
-    cluster.start(0, None);
-    pass(20).await;
-    cluster.produce(6).await;
-    pass(50).await;
+    wipe_the_first_and_go_on(&mut cluster).await;
     assert!(!cluster.node(1).archive().vouchers().is_empty());
     (cluster, newer.collect())
 }
