@@ -263,10 +263,13 @@ impl Proved {
         (size <= self.verdict_count()).then(|| self.archive.proved_leaf(sequence, size).ok())?
     }
 
-    /// Whether this node saw the report count on a block whose verdict lists none.
-    pub fn has_counted(&self, report: &Report) -> Result<bool, ErrorBody> {
-        let verdict = self.find(report.block.shard, report.block.slot)?;
-        Ok(verdict.map_or(Ok(false), |verdict| self.archive.has_counted(&verdict, report))?)
+    /// For a report that its block's verdict does not list. `None` if this node cannot tell.
+    pub fn has_counted(&self, report: &Report) -> Result<Option<bool>, ErrorBody> {
+        match self.find(report.block.shard, report.block.slot)? {
+            Some(verdict) if verdict.disputed => Ok(Some(false)),
+            Some(verdict) => Ok(self.archive.has_counted(&verdict, report)?),
+            None => Ok(None),
+        }
     }
 
     /// For a block that is not open, and so has a verdict if it was ever logged.

@@ -129,8 +129,10 @@ where
             }
             let is_signed = proved.succession().current().verify_entry(&wrap(signed)).is_ok();
             let errand = if is_signed { Errand::of(&wrap(signed)) } else { Errand::Unsigned };
-            let Word { status, conflicting } = submit(&follower, sender, errand, &signed).await?;
-            Ok::<_, ErrorBody>(Receipt { status, block: block_of(&signed.message), conflicting })
+            let Word { status, conflicting, uncertain } =
+                submit(&follower, sender, errand, &signed).await?;
+            let block = block_of(&signed.message);
+            Ok::<_, ErrorBody>(Receipt { status, block, conflicting, uncertain })
         },
     )
 }

@@ -195,11 +195,16 @@ impl Archive {
 
     /// Adds final verdicts in order, skipping those it has. They are durable after a flush.
     pub fn append(&self, verdicts: &[Verdict]) -> Result<(), StoreError> {
-        self.append_with(verdicts, &[])
+        self.append_with(verdicts, None)
     }
 
-    /// The same, with the `reports` that counted on their blocks and that they do not list.
-    pub fn append_with(&self, verdicts: &[Verdict], reports: &[Report]) -> Result<(), StoreError> {
+    /// The same, with the `reports` that counted on their blocks and that they do not list, if
+    /// those are known.
+    pub fn append_with(
+        &self,
+        verdicts: &[Verdict],
+        reports: Option<&[Report]>,
+    ) -> Result<(), StoreError> {
         if verdicts.is_empty() {
             return Ok(());
         }
@@ -208,8 +213,10 @@ impl Archive {
             if verdict.sequence != frontier.size() {
                 return Err(StoreError::Gap { offered: verdict.sequence, held: frontier.size() });
             }
-            let own = reports.iter().filter(|report| report.block == verdict.block());
-            let receipts = own.map(|report| receipts::receipt(verdict, report)).collect();
+            let receipts = reports.map(|reports| {
+                let own = reports.iter().filter(|report| report.block == verdict.block());
+                own.map(|report| receipts::receipt(verdict, report)).collect()
+            });
             let row = Arc::new(Row { receipts, ..Row::new(verdict, &mut frontier) });
             let mut tail = self.0.tail.write();
             tail.frontier = frontier;

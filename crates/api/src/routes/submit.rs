@@ -64,10 +64,15 @@ pub async fn submit_report(
     Submission(signed): Submission<Signed<Report>>,
 ) -> Result<Receipt, ErrorBody> {
     let receipt = confirmed(&api, |deadline| take_report(&api, signed, deadline)).await?;
-    if receipt.status == Outcome::Late && History::of(&api.node).has_counted(&signed.message)? {
-        return Ok(Receipt { status: Outcome::Repeat, ..receipt });
+    if receipt.status != Outcome::Late {
+        return Ok(receipt);
     }
-    Ok(receipt)
+    Ok(match History::of(&api.node).has_counted(&signed.message)? {
+        Some(true) => Receipt { status: Outcome::Repeat, ..receipt },
+        Some(false) => receipt,
+        // It will never know, so after a 503 a client would go on repeating the request for good.
+        None => Receipt { uncertain: true, ..receipt },
+    })
 }
 
 async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
@@ -242,7 +247,7 @@ fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Rece
             return Err(fail(code, &refusal));
         }
     };
-    Ok(Receipt { status, block, conflicting })
+    Ok(Receipt { status, block, conflicting, uncertain: false })
 }
 
 impl IntoResponse for Receipt {

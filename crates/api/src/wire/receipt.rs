@@ -23,6 +23,9 @@ pub struct Receipt {
     pub block: BlockRef,
     /// The version of the report that counts is known to differ from this one.
     pub conflicting: bool,
+    /// Only with `late`, and absent unless true: the node cannot tell whether the report had counted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncertain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

@@ -138,7 +138,8 @@ async fn a_report_that_counted_is_a_repeat_after_its_undisputed_block_has_ended(
         for validator in 0..VALIDATORS {
             let report = network.report(validator, block, valid);
             let due = if reporters.contains(&validator) { Outcome::Repeat } else { Outcome::Late };
-            assert_eq!(network.client(node).submit_report(&report).await.unwrap().status, due);
+            let receipt = network.client(node).submit_report(&report).await.unwrap();
+            assert_eq!((receipt.status, receipt.uncertain), (due, false));
         }
     }
 }
@@ -162,8 +163,7 @@ async fn so_it_is_on_a_node_that_has_forgotten_the_block() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is told Late")]
-async fn known_issue_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
+async fn a_node_that_caught_up_from_a_snapshot_says_that_it_cannot_tell() {
     let mut network = Network::ready().await;
     let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
     let [backer, checker] = network.back(block, 300).await;
@@ -173,7 +173,18 @@ async fn known_issue_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
         .await;
     network.start_afresh(3).await;
     let report = network.report(backer, block, valid);
-    let status =
-        eventually(async || network.client(3).submit_report(&report).await.ok()).await.status;
-    assert!(status == Outcome::Repeat, "it is told {status:?}");
+    let receipt = eventually(async || network.client(3).submit_report(&report).await.ok()).await;
+    assert_eq!((receipt.status, receipt.uncertain), (Outcome::Late, true));
+
+    // It knows again from there on.
+    let block = network.open(2).await;
+    let reporters = network.back(block, 300).await;
+    network.count(reporters[1], block, valid).await;
+    network.verdict(3, block).await;
+    for validator in 0..VALIDATORS {
+        let report = network.report(validator, block, valid);
+        let receipt = network.client(3).submit_report(&report).await.unwrap();
+        let due = if reporters.contains(&validator) { Outcome::Repeat } else { Outcome::Late };
+        assert_eq!((receipt.status, receipt.uncertain), (due, false));
+    }
 }

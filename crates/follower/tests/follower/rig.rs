@@ -147,12 +147,14 @@ impl Validator {
                 status: Outcome::Counted,
                 block: block.message.reference(),
                 conflicting: false,
+                uncertain: false,
             })
         };
         let take_report = async |Json(report): Json<Signed<Report>>| Receipt {
             status: Outcome::Repeat,
             block: report.message.block,
             conflicting: false,
+            uncertain: false,
         };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {

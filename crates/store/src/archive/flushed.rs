@@ -21,7 +21,8 @@ use std::{ops::Range, sync::Arc};
 pub struct Row {
     pub listing: Listing,
     pub encoded: Box<[u8]>,
-    pub receipts: Box<[Receipt]>,
+    /// `None` if the verdict came without them.
+    pub receipts: Option<Box<[Receipt]>>,
 }
 
 impl Row {
@@ -29,13 +30,13 @@ impl Row {
     pub fn new(verdict: &Verdict, frontier: &mut Frontier) -> Self {
         let encoded = pack(verdict);
         let listing = Listing::new(verdict, 0..encoded.len() as u64, frontier);
-        Self { listing, encoded: encoded.into(), receipts: Box::default() }
+        Self { listing, encoded: encoded.into(), receipts: None }
     }
 
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.encoded.len()
-            + size_of_val(&*self.receipts)
+            + self.receipts.as_deref().map_or(0, size_of_val)
             + self.listing.hashes.capacity() * size_of::<Digest>()
     }
 }
@@ -164,9 +165,15 @@ impl Flushed {
         &self,
         rows: &[Arc<Row>],
         listings: &[Listing],
-        checkpoint: Checkpoint,
+        mut checkpoint: Checkpoint,
     ) -> Result<(), StoreError> {
-        let receipts = Vec::from_iter(rows.iter().flat_map(|row| &row.receipts).copied());
+        let mut receipts = Vec::new();
+        for row in rows {
+            if let Some(own) = &row.receipts {
+                receipts.extend_from_slice(own);
+                checkpoint.note_receipted(row.listing.sequence);
+            }
+        }
         let committed = self.index.read().commit(listings, &receipts, &checkpoint);
         if let Err(StoreError::Corrupt { .. }) = committed {
             self.damage.note(Part::Index);
@@ -178,7 +185,13 @@ impl Flushed {
     pub(super) fn replace_index(&self, checkpoint: Checkpoint) -> Result<(), StoreError> {
         let (mut index, checkpoint) = (
             self.index.write(),
-            Checkpoint { indexed: 0, sharded: 0, unlisted: Vec::new(), ..checkpoint },
+            Checkpoint {
+                indexed: 0,
+                sharded: 0,
+                unlisted: Vec::new(),
+                receipted: 0..0,
+                ..checkpoint
+            },
         );
         index.condemn();
         *index = Index::create(self.tree.0.clone(), &checkpoint)?;

@@ -42,12 +42,14 @@ pub struct Checkpoint {
     pub vouchers: BTreeMap<u64, Finality>,
     /// Runs that indexing has passed over, since their listings were lost. Oldest first.
     pub unlisted: Vec<Range<u64>>,
+    /// The latest run of verdicts whose receipts are all in the index.
+    pub receipted: Range<u64>,
 }
 
 impl Checkpoint {
     /// Zeros stand in for the fields that earlier releases did not write.
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(&[bytes, &[0; 7]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0; 9]].concat()).ok()
     }
 
     /// Notes that the held verdicts of `run` go into the index with this checkpoint.
@@ -57,6 +59,11 @@ impl Checkpoint {
                 *reach = run.end;
             }
         }
+    }
+
+    pub fn note_receipted(&mut self, sequence: u64) {
+        let Range { start, end } = self.receipted;
+        self.receipted = if end == sequence { start } else { sequence }..sequence + 1;
     }
 
     /// The lists by shard have every verdict from this one on.

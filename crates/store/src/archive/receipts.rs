@@ -14,16 +14,22 @@ pub fn receipt(verdict: &Verdict, report: &Report) -> Receipt {
 }
 
 impl Archive {
-    /// Whether this report was appended with the verdict. An index that is rebuilt forgets that.
-    pub fn has_counted(&self, verdict: &Verdict, report: &Report) -> Result<bool, StoreError> {
-        let receipt = receipt(verdict, report);
+    /// Whether this report counted on the verdict's block. `None` if the verdict came without its
+    /// reports, or the index has been rebuilt since.
+    pub fn has_counted(
+        &self,
+        verdict: &Verdict,
+        report: &Report,
+    ) -> Result<Option<bool>, StoreError> {
+        let (receipt, flushed) = (receipt(verdict, report), &self.0.flushed);
         if let Some(row) = self.unflushed(verdict.sequence) {
-            return Ok(row.receipts.contains(&receipt));
+            return Ok(row.receipts.as_ref().map(|all| all.contains(&receipt)));
         }
-        let index = self.0.flushed.index.read();
+        let index = flushed.index.read();
+        let has_all = flushed.checkpoint.lock().receipted.contains(&verdict.sequence);
         match index.has(receipt) {
-            Err(StoreError::Corrupt { .. }) => Err(self.0.flushed.condemn(&index)),
-            found => found,
+            Err(StoreError::Corrupt { .. }) => Err(flushed.condemn(&index)),
+            found => Ok(Some(found?).filter(|&has| has || has_all)),
         }
     }
 }

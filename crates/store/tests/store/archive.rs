@@ -3,7 +3,7 @@ use lattice_protocol::{
     Finding, Reading, Report, Verdict,
     merkle::{Frontier, root_from_path},
 };
-use lattice_store::{Archive, MemoryDisk, StoreError};
+use lattice_store::{Archive, DataFile, Disk, MemoryDisk, StoreError};
 use std::{sync::Arc, thread};
 
 fn empty() -> Archive {
@@ -130,9 +130,9 @@ fn the_reports_that_counted_outlast_a_flush_or_a_skip_and_a_power_cut() {
         |sequence, validator| Report { validator, block: verdict(sequence).block(), reading };
     let counted = |archive: &Archive| {
         let all = (0..6).flat_map(|sequence| (0..3).map(move |validator| (sequence, validator)));
-        Vec::from_iter(
-            all.filter(|&(at, by)| archive.has_counted(&verdict(at), &report(at, by)).unwrap()),
-        )
+        Vec::from_iter(all.filter(|&(at, by)| {
+            archive.has_counted(&verdict(at), &report(at, by)).unwrap() == Some(true)
+        }))
     };
     for skips in [false, true] {
         let disk = Arc::new(MemoryDisk::new());
@@ -141,9 +141,35 @@ fn the_reports_that_counted_outlast_a_flush_or_a_skip_and_a_power_cut() {
         archive.flush().unwrap();
         assert_eq!(counted(&archive), []);
         let due = [(2, 0), (2, 2), (4, 1)];
-        archive.append_with(&verdicts(2..6), &due.map(|(at, by)| report(at, by))).unwrap();
+        archive.append_with(&verdicts(2..6), Some(&due.map(|(at, by)| report(at, by)))).unwrap();
         assert_eq!(counted(&archive), due);
         if skips { archive.skip_to(&frontier(9)) } else { archive.flush() }.unwrap();
         assert_eq!(counted(&open(&Arc::new(disk.crash(0))).unwrap().archive), due);
     }
+}
+
+#[test]
+fn a_report_is_denied_only_if_its_verdict_came_with_all_that_counted() {
+    let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
+    let denied = |archive: &Archive| {
+        Vec::from_iter((0..archive.len()).filter(|&at| {
+            let report = Report { validator: 0, block: verdict(at).block(), reading };
+            archive.has_counted(&verdict(at), &report).unwrap() == Some(false)
+        }))
+    };
+    let disk = Arc::new(MemoryDisk::new());
+    let archive = open(&disk).unwrap().archive;
+    archive.append(&verdicts(0..2)).unwrap();
+    archive.append_with(&verdicts(2..4), Some(&[])).unwrap();
+    assert_eq!(denied(&archive), [2, 3]);
+    archive.flush().unwrap();
+    archive.append_with(&verdicts(4..5), Some(&[])).unwrap();
+    archive.skip_to(&frontier(7)).unwrap();
+    assert_eq!(denied(&archive), [2, 3, 4]);
+    archive.append_with(&verdicts(7..9), Some(&[])).unwrap();
+    archive.flush().unwrap();
+    let disk = Arc::new(disk.crash(0));
+    assert_eq!(denied(&open(&disk).unwrap().archive), [7, 8]);
+    disk.set_len(DataFile::Index, 0).unwrap();
+    assert_eq!(denied(&open(&disk).unwrap().archive), [0; 0]);
 }
