@@ -70,13 +70,15 @@ impl Network {
                     let later =
                         Vec::from_iter(handovers[era + 1..].iter().flat_map(|it| &it.changes));
                     // Another's motion with the same changes serves as well, for as long as they stand.
-                    if has_made_it(&motion, handover.header.height)
-                        || self.has_made(run)
-                        || (is_in_doubt && run.iter().any(|it| has_effect_left(it, &rules, &later)))
-                    {
-                        let fate = Fate::InForce { height: handover.header.height };
+                    let height = handover.header.height;
+                    if has_made_it(&motion, height) || self.has_made(run) {
+                        let fate = Fate::InForce { height };
                         return Ok(Some(Shown::new(&motion, &rules).at(fate, 0, rules.quorum())));
                     }
+                    ensure!(
+                        !is_in_doubt || !run.iter().any(|it| has_effect_left(it, &rules, &later)),
+                        "motion {id} is not pending, and is too old to tell whether it passed: its changes were made after height {height}, by it or by another motion, and they still stand in part"
+                    );
                 }
             }
         }

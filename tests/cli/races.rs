@@ -246,6 +246,24 @@ async fn nor_does_it_if_the_motion_is_older_than_the_record_of_those_that_passed
 }
 
 #[tokio::test]
+async fn nor_is_an_old_motion_called_in_force_because_a_part_of_an_identical_one_stands() {
+    let network = Network::start().await;
+    let withdrawn = network.nearly_pass("--stake 3=+500");
+    network.run("propose --key v0.key --withdraw", 0);
+    let made = network.enact("--stake 3=+500");
+    // The ledger knows which of a seat's motions were its last eight to pass.
+    for amount in 1..=8 {
+        let id = network.nearly_pass(&format!("--stake 3=-{amount}"));
+        network.run(&format!("approve {id} --key v2.key"), 0);
+    }
+    network.run("pending --wait", 0);
+    for id in [withdrawn, made] {
+        let printed = network.run(&format!("pending {id} --wait"), 2);
+        assert!(printed.contains("too old to tell") && printed.contains("in part"), "{printed}");
+    }
+}
+
+#[tokio::test]
 async fn a_motion_that_was_outdated_before_its_shards_first_block_does_not_outlive_the_upgrade() {
     let network = Network::with_old_motions().await;
     let outdated = network.folder.read("outdated.id");
