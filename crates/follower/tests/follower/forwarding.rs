@@ -246,3 +246,16 @@ async fn known_issue_a_lone_upstream_cannot_forge_a_receipt() {
     let word = last_word(&follower, &block(1, 1)).await;
     assert!(word != Ok(Outcome::Counted), "the receipt is forged");
 }
+
+/// The second mock answers as a validator does that cannot ask a quorum. So would one that has taken
+/// the block and is cut off, beside a first one that lies.
+#[tokio::test]
+#[should_panic(expected = "the refusal is not passed on")]
+async fn known_issue_a_refusal_is_passed_on_beside_an_upstream_without_an_uplink() {
+    let (sound, unsure, follower) = behind_two().await;
+    sound.conduct.lock().refuses = Some(ErrorCode::Refused);
+    unsure.conduct.lock().refuses = Some(ErrorCode::CatchingUp);
+    let code = follower.client.submit_block(&block(1, 1)).await.unwrap_err().code();
+    assert!(matches!(code, Some(ErrorCode::Refused | ErrorCode::CatchingUp)), "{code:?}");
+    assert!(code == Some(ErrorCode::Refused), "the refusal is not passed on");
+}
