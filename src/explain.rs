@@ -6,8 +6,11 @@ use crate::{
     verify::Checked,
 };
 use anyhow::{Context, ensure};
-use lattice_api::wire::{BenchCause, Holder, ProvedVerdict, VerdictSummary, bench_cause, word};
-use lattice_protocol::{Evidence, Finding, Succession, ValidatorId, Verdict};
+use lattice_api::wire::{
+    BenchCause, Holder, ProvedVerdict, VerdictSummary, bench_cause, may_be_unnoted,
+    uncertain_benchings, word,
+};
+use lattice_protocol::{Evidence, Finding, Succession, ValidatorId};
 use lattice_rules::{Bounds, Claim, Side, Span};
 use lattice_testnet::tell;
 use serde::Serialize;
@@ -46,6 +49,8 @@ struct Explanation {
     reason: Reason,
     /// Why this verdict benched it, slashed or not.
     benched_as: Option<BenchCause>,
+    /// The verdict does not show whether it benched it, so `benched_as` may be wrong either way.
+    bench_uncertain: bool,
     /// Null if a later protocol slashed it.
     penalty_percent: Option<u8>,
     /// Null unless it was slashed under protocol 2 or later.
@@ -96,15 +101,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         usize::from(validator) <= last,
         "there is no validator {validator}: they are 0 to {last}"
     );
-    let interest = |verdict: &Verdict| {
-        let rules = &succession.rules_of(verdict);
-        let is_benched = || bench_cause(rules, verdict, validator).is_some();
-        (verdict.slashed.contains(&validator) || is_benched(), verdict.disputed)
+    let interest = |proved: &ProvedVerdict| {
+        let (verdict, rules) = (&proved.verdict, &succession.rules_of(&proved.verdict));
+        let may_be_benched = || {
+            bench_cause(rules, verdict, validator).is_some()
+                || is_bench_uncertain(&succession, proved, validator)
+        };
+        (verdict.slashed.contains(&validator) || may_be_benched(), verdict.disputed)
     };
-    let interests: Vec<_> = verdicts.iter().map(|proved| interest(&proved.verdict)).collect();
+    let interests: Vec<_> = verdicts.iter().map(interest).collect();
     let most = interests.iter().max();
     for (proved, _) in verdicts.iter().zip(&interests).filter(|(_, it)| Some(*it) == most) {
-        args.output.print(&Explanation::new(&succession, &proved.verdict, validator))?;
+        args.output.print(&Explanation::new(&succession, proved, validator))?;
     }
     let (given, all) = coverage(&verdicts);
     if given < all && verdicts.len() > 1 {
@@ -120,8 +128,24 @@ fn coverage(verdicts: &[ProvedVerdict]) -> (u64, u64) {
     (given.len() as u64, counts.max().unwrap_or_default())
 }
 
+fn is_bench_uncertain(
+    succession: &Succession,
+    proved: &ProvedVerdict,
+    validator: ValidatorId,
+) -> bool {
+    let (verdict, handovers) = (&proved.verdict, succession.handovers());
+    let (before, since) = handovers
+        .split_at(handovers.partition_point(|it| it.header.verdict_count <= verdict.sequence));
+    let headers = since.first().map(|it| &it.header).into_iter();
+    headers
+        .chain([&proved.proof.finality.header])
+        .all(|by| may_be_unnoted(succession.first().genesis(), before.last(), by))
+        && uncertain_benchings(&succession.rules_of(verdict), verdict).contains(&validator)
+}
+
 impl Explanation {
-    fn new(succession: &Succession, verdict: &Verdict, validator: ValidatorId) -> Self {
+    fn new(succession: &Succession, proved: &ProvedVerdict, validator: ValidatorId) -> Self {
+        let verdict = &proved.verdict;
         let rules = &succession.rules_of(verdict);
         let report = verdict.reports.iter().find(|report| report.validator == validator);
         let signer = report.and_then(|report| succession.signer_of(verdict, report));
@@ -153,6 +177,7 @@ impl Explanation {
             slashed,
             reason,
             benched_as: bench_cause(rules, verdict, validator),
+            bench_uncertain: is_bench_uncertain(succession, proved, validator),
             penalty_percent: (is_known || !slashed).then_some(penalty_percent),
             lost: penalties.find(|penalty| penalty.validator == validator).map(|p| p.lost),
             report: report.copied(),
@@ -243,7 +268,12 @@ impl fmt::Display for Explanation {
             (false, _) => "was not slashed".into(),
         };
         writeln!(f, "Validator {} {fate}: {}.", self.validator, self.why())?;
-        if let Some(cause) = self.benched_as.filter(|_| !self.slashed) {
+        if self.bench_uncertain {
+            writeln!(
+                f,
+                "It may have been benched (V2): protocol 5 may have judged this dispute, and its verdict does not show that."
+            )?;
+        } else if let Some(cause) = self.benched_as.filter(|_| !self.slashed) {
             writeln!(f, "It was benched: {} (V2).", benched_for(cause))?;
         }
         writeln!(f, "  verdict      {}", describe(&self.verdict))?;

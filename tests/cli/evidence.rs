@@ -16,6 +16,11 @@ pub fn folder() -> Folder {
 
 /// The vectors' verdict after `change`, with a true proof: as if a quorum had signed anything.
 pub fn certified(change: impl FnOnce(&mut Verdict)) -> String {
+    certified_under(Header::default().version, change)
+}
+
+/// The same, by a header of this protocol.
+pub fn certified_under(version: u16, change: impl FnOnce(&mut Verdict)) -> String {
     let network: Digest = serde_json::from_value(vectors()["network"].take()).unwrap();
     let mut verdict: Verdict = serde_json::from_value(vectors()["verdict"].take()).unwrap();
     verdict.sequence = 0;
@@ -24,7 +29,8 @@ pub fn certified(change: impl FnOnce(&mut Verdict)) -> String {
     let path = vec![Digest::default(); verdict.sequence.count_ones() as usize];
     let verdict_count = verdict.sequence + 1;
     let root = merkle::root_from_path(verdict.leaf(), verdict.sequence, verdict_count, &path);
-    let header = Header { verdict_count, verdict_root: root.unwrap(), ..Header::default() };
+    let header =
+        Header { version, verdict_count, verdict_root: root.unwrap(), ..Header::default() };
     let vote = VoteKind::Finalize.message(header.version, &network, 0, 0, &header.digest());
     let votes = [0, 1, 2].map(|voter| (voter, Secret::test_validator(1, voter).vote(&vote)));
     let certificate = Certificate::aggregate(&votes).unwrap();

@@ -1,7 +1,7 @@
 //! `verify` and `explain` on files that someone has tampered with.
 
 use crate::{
-    evidence::{certified, folder, undisputed},
+    evidence::{certified, certified_under, folder, undisputed},
     vectors,
 };
 use lattice_protocol::{Alarm, Evidence, Finding, Reading, Report, Role, Secret, Verdict};
@@ -138,6 +138,19 @@ fn a_benching_without_a_slash_is_explained() {
     folder.says("explain 2 verdict.json", 0, "It was benched: it opened the dispute");
     assert_eq!(folder.json("explain 2 verdict.json", 0)["benched_as"], "unconfirmed");
     assert!(!folder.run("explain 3 verdict.json", 0).contains("bench"));
+}
+
+#[test]
+fn a_benching_that_protocol_5_may_have_left_unnoted_is_neither_claimed_nor_denied() {
+    let folder = folder();
+    folder.write("verdict.json", certified_under(5, unconfirmed));
+    for (validator, is_party) in [(0, true), (2, true), (3, false)] {
+        let command = format!("explain {validator} verdict.json");
+        assert_eq!(folder.json(&command, 0)["bench_uncertain"], is_party);
+        let said = folder.run(&command, 0);
+        assert_eq!(said.contains("may have been benched"), is_party, "{said}");
+        assert!(!said.contains("It was benched"), "{said}");
+    }
 }
 
 #[test]

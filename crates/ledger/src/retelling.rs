@@ -1,8 +1,15 @@
 //! Whom a verdict benched, retold from its reports.
 
 use crate::{BenchCause, Class, Sanction, sanctions::sanctions};
-use lattice_protocol::{Evidence, Finding, Note, Reason, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{
+    Evidence, Finding, Genesis, Handover, Header, Note, Reason, Release, Role, Rules, ValidatorId,
+    Verdict,
+};
 use lattice_rules::{Claim, judge};
+use std::collections::BTreeSet;
+
+/// It benched by a block's class, and noted that in no verdict.
+const UNNOTED_PROTOCOL: u16 = 5;
 
 /// An earlier protocol could open a dispute with no objection, and a witness then object first.
 pub fn opener<'a>(rules: &Rules, reports: &'a [Evidence]) -> Option<&'a Evidence> {
@@ -37,6 +44,37 @@ pub fn benchings(rules: &Rules, verdict: &Verdict) -> Vec<Sanction> {
         judge(rules, reports).bounds,
         opener,
     )
+}
+
+/// Whether protocol 5 may have reached a verdict that came `after` this handover, and `by` this header.
+pub fn may_be_unnoted(genesis: &Genesis, after: Option<&Handover>, by: &Header) -> bool {
+    let earliest = after.map_or(genesis.version, |it| {
+        Release::named_by(&it.changes).map_or(0, |next| next.protocol).max(it.header.version)
+    });
+    (earliest.min(by.version)..=by.version).contains(&UNNOTED_PROTOCOL)
+}
+
+/// Those of whom [`benchings`] may be wrong, either way, if the verdict [`may_be_unnoted`].
+pub fn uncertain_benchings(rules: &Rules, verdict: &Verdict) -> Vec<ValidatorId> {
+    if verdict.version() == 1 || !verdict.extension.is_empty() {
+        return Vec::new();
+    }
+    let reports = &verdict.reports;
+    let guarded = reports.iter().find(|report| report.reading().is_guarded());
+    let classes = match guarded.map(|report| report.finding) {
+        Some(Finding::Valid) => return Vec::new(),
+        _ if verdict.reason == Some(Reason::Unavailable) => [None, Some(Class::Bad)],
+        Some(_) => return Vec::new(),
+        None => [Some(Class::Short), Some(Class::Bad)],
+    };
+    let claims = Vec::from_iter(reports.iter().map(Claim::from));
+    let (bounds, opener) = (judge(rules, reports).bounds, opener(rules, reports));
+    let ids = |all: Vec<Sanction>| BTreeSet::from_iter(all.iter().map(|it| it.validator));
+    let retold = ids(benchings(rules, verdict));
+    let wrong = classes.map(|class| {
+        &ids(sanctions(rules, class, &claims, bounds, opener.map(|it| it.validator))) ^ &retold
+    });
+    Vec::from_iter(&wrong[0] | &wrong[1])
 }
 
 fn note_of(class: Class) -> Note {

@@ -4,7 +4,7 @@ use crate::{
     plot,
     view::{claim, counted, duration, headings, ratio, stake_lost},
 };
-use lattice_api::wire::{benchings, opener, word};
+use lattice_api::wire::{benchings, opener, uncertain_benchings, word};
 use lattice_ledger::{BenchCause, Sanction};
 use lattice_protocol::{
     Alarm, Decision, Evidence, Finding, Reason, Role, Rules, ValidatorId, Verdict,
@@ -20,6 +20,8 @@ pub struct Dispute<'a> {
     verdict: &'a Verdict,
     claims: Vec<Claim>,
     bounds: Option<Bounds>,
+    /// The verdict does not show whether it benched these.
+    uncertain: Vec<ValidatorId>,
     /// Writes a validator's number, as a link where it has a page.
     name: fn(ValidatorId) -> Markup,
 }
@@ -27,7 +29,17 @@ pub struct Dispute<'a> {
 impl<'a> Dispute<'a> {
     pub fn new(rules: &'a Rules, verdict: &'a Verdict, name: fn(ValidatorId) -> Markup) -> Self {
         let claims = verdict.reports.iter().map(Claim::from).collect();
-        Self { rules, verdict, claims, bounds: judge(rules, &verdict.reports).bounds, name }
+        let bounds = judge(rules, &verdict.reports).bounds;
+        Self { rules, verdict, claims, bounds, uncertain: Vec::new(), name }
+    }
+
+    /// For a verdict that protocol 5 may have reached.
+    pub fn unnoted(self, may_be: bool) -> Self {
+        if may_be {
+            Self { uncertain: uncertain_benchings(self.rules, self.verdict), ..self }
+        } else {
+            self
+        }
     }
 
     pub fn report_of(&self, validator: ValidatorId) -> Option<&'a Evidence> {
@@ -69,7 +81,7 @@ impl<'a> Dispute<'a> {
     /// Those benched without a slash.
     fn benched(&self) -> Vec<Sanction> {
         let mut all = benchings(self.rules, self.verdict);
-        all.retain(|sanction| sanction.slash.is_none());
+        all.retain(|it| it.slash.is_none() && !self.uncertain.contains(&it.validator));
         all
     }
 
@@ -169,6 +181,11 @@ impl Render for Dispute<'_> {
                 }
                 @if !benched.is_empty() { "; " (benched.len()) " went to the bench and kept their stake" }
                 "."
+                @if !self.uncertain.is_empty() {
+                    " Protocol 5 may have judged it, so the verdict does not show whether these were benched:"
+                    @for &validator in &self.uncertain { " " ((self.name)(validator)) }
+                    "."
+                }
             }
             (plot::dispute(rules, &verdict.reports))
             (self.table("slashed", &["Slashed", "Reported", "Why", "Stake lost"], &slashed, |report, why| {
@@ -215,6 +232,10 @@ mod tests {
 
     /// The page's HTML for 9 validators, who report in this order. Witnesses' reports may be guarded.
     fn told(reports: &[(Role, Finding, u64, u16)], is_guarded: bool) -> String {
+        told_as(reports, is_guarded, false)
+    }
+
+    fn told_as(reports: &[(Role, Finding, u64, u16)], is_guarded: bool, is_old: bool) -> String {
         let rules = Rules { validators: 9, ..Rules::default() };
         let each = reports.iter().flat_map(|&report| vec![report; report.3.into()]);
         let evidence = |(validator, (role, finding, ms, _)): (_, (_, _, u64, _))| Evidence {
@@ -246,7 +267,10 @@ mod tests {
             closed_us: 2,
             reports,
         };
-        Dispute::new(&rules, &verdict, |validator| html! { (validator) }).render().into_string()
+        Dispute::new(&rules, &verdict, |validator| html! { (validator) })
+            .unnoted(is_old)
+            .render()
+            .into_string()
     }
 
     #[test]
@@ -262,6 +286,15 @@ mod tests {
             ["backed a block", "objected to a block"].map(|why| html.contains(why))
         };
         assert_eq!([Unfinished, Valid].map(benched), [[true, false], [false, true]]);
+    }
+
+    #[test]
+    fn an_old_dispute_names_no_one_as_benched_whom_its_verdict_does_not_show() {
+        let reports =
+            [(Role::Backer, Finding::Valid, 500, 1), (Role::Checker, Finding::Timeout, 12_000, 1)];
+        let html = told_as(&reports, false, true);
+        assert!(html.contains("whether these were benched: 0 1."), "{html}");
+        assert!(!html.contains("went to the bench") && !html.contains("Benched only"), "{html}");
     }
 
     #[test]

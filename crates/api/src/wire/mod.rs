@@ -17,7 +17,9 @@ pub use changes::{
     rule_values,
 };
 pub use event::{AlarmRaised, DisputeOpened, Event};
-pub use lattice_ledger::{BenchCause, bench_cause, benchings, opener};
+pub use lattice_ledger::{
+    BenchCause, bench_cause, benchings, may_be_unnoted, opener, uncertain_benchings,
+};
 pub use progress::{Class, Milestone, Moment, Progress, Step};
 pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt, Resume};
 pub use shards::{ShardDetail, ShardEntry, ShardList, ShardState};

@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use lattice_frozen::FrozenLedger;
-use lattice_ledger::{Ledger, benchings};
+use lattice_ledger::{Ledger, benchings, may_be_unnoted, uncertain_benchings};
 use lattice_protocol::*;
 
 /// Of eleven, three vouch and one objects. Of the rest, each number reads the block as good or as
@@ -58,10 +58,52 @@ fn so_is_one_with_a_quorum_of_plain_reports() {
     }
 }
 
-/// Of eleven, three vouch and one objects. Four read the block as bad, and the rest stay silent.
+/// The same stories, and those in which some of the rest send plain reports.
 #[test]
-#[should_panic(expected = "it is retold wrongly")]
-fn known_issue_so_is_a_dispute_of_protocol_5() {
+fn a_dispute_of_protocol_5_is_retold_rightly_or_not_for_sure() {
+    let (mut mistaken, mut sure) = (0, 0);
+    for (readers, others) in (0..=7).flat_map(|it| (0..=7 - it).map(move |rest| (it, rest))) {
+        for reading in [valid(400), overrun()] {
+            for is_plain in [false, true] {
+                let (net, verdict) = dispute_of_protocol_5(|block, rest| {
+                    let other = |&by| match is_plain {
+                        true => report(by, block, reading),
+                        false => unable(by, block),
+                    };
+                    let readings = rest[..readers].iter().map(|&by| read(by, block, reading));
+                    readings.chain(rest[readers..][..others].iter().map(other)).collect()
+                });
+                let retold = benchings(net.ledger.rules(), &verdict);
+                let uncertain = uncertain_benchings(net.ledger.rules(), &verdict);
+                for id in 0..11 {
+                    let is_right = retold.iter().any(|it| it.validator == id)
+                        == (net.ledger.validator(id).benchings > 0);
+                    assert!(is_right || uncertain.contains(&id), "{id} in {verdict:?}");
+                    mistaken += usize::from(!is_right);
+                }
+                sure += usize::from(uncertain.is_empty());
+            }
+        }
+    }
+    assert!(mistaken > 0 && sure > 0, "{mistaken} mistaken, and {sure} sure");
+}
+
+#[test]
+fn only_a_verdict_between_heights_that_allow_protocol_5_can_be_of_it() {
+    let genesis = Genesis::for_test(0, rules(11, 2, 3), |_| String::new());
+    for (first, by, may_be) in
+        [(4, 4, false), (4, 5, true), (4, 6, true), (5, 6, true), (6, 6, false)]
+    {
+        let genesis = Genesis { version: first, ..genesis.clone() };
+        let by = Header { version: by, ..Header::default() };
+        assert_eq!(may_be_unnoted(&genesis, None, &by), may_be);
+    }
+}
+
+/// Of eleven, three vouch and one objects. `answers` gives the entries of the rest.
+fn dispute_of_protocol_5(
+    answers: impl Fn(BlockRef, &[ValidatorId]) -> Vec<Entry>,
+) -> (Net, Verdict) {
     let mut net = Net::cold(rules(11, 2, 3));
     let genesis =
         Genesis { version: 5, ..Genesis::for_test(0, rules(11, 2, 3), |_| String::new()) };
@@ -89,12 +131,7 @@ fn known_issue_so_is_a_dispute_of_protocol_5() {
     let order = net.order(block);
     log(&mut net, order[..3].iter().map(|&by| report(by, block, valid(400))).collect());
     log(&mut net, vec![report(order[3], block, timeout())]);
-    log(&mut net, order[4..8].iter().map(|&by| read(by, block, overrun())).collect());
-    let verdict = (0..400).find_map(|_| log(&mut net, Vec::new())).unwrap();
-    assert!(verdict.disputed);
-    assert_eq!(
-        Vec::from_iter(benchings(net.ledger.rules(), &verdict).iter().map(|it| it.validator)),
-        Vec::from_iter((0..11).filter(|&id| net.benched(id).is_some())),
-        "it is retold wrongly"
-    );
+    let at_once = log(&mut net, answers(block, &order[4..]));
+    let verdict = at_once.or_else(|| (0..400).find_map(|_| log(&mut net, Vec::new()))).unwrap();
+    (net, verdict)
 }

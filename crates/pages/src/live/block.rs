@@ -2,7 +2,7 @@
 
 use super::{
     Content, block_path, frame,
-    judging::rules_of,
+    judging::{is_unnoted, rules_of},
     progress::timeline,
     search::{missing_shard, no_page},
     shard_path, validator_link,
@@ -159,7 +159,7 @@ fn closed(
             }
         }
         @if verdict.disputed {
-            section { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link)) (successors(history, verdict)) }
+            section { h2 { "The dispute" } (Dispute::new(rules, verdict, validator_link).unnoted(is_unnoted(history, verdict).unwrap_or(true))) (successors(history, verdict)) }
         }
         (timeline(progress))
     }
