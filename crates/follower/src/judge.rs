@@ -33,7 +33,8 @@ pub enum Start {
 }
 
 pub enum Objection {
-    /// It is of an era that has ended, and conflicts with nothing.
+    /// It is of an era that has ended, or ends among verdicts that were passed over. It conflicts with
+    /// nothing that is held.
     Outdated,
     /// Another upstream has supplied more meanwhile.
     Overtaken,
@@ -51,7 +52,10 @@ pub enum Objection {
 
 impl From<StoreError> for Objection {
     fn from(error: StoreError) -> Self {
-        Self::Store(error)
+        match error {
+            StoreError::Missing => Self::Outdated,
+            other => Self::Store(other),
+        }
     }
 }
 

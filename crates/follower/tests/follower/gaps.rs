@@ -5,7 +5,11 @@ use crate::{
     rig::{Running, Validator, genesis, verdict, verdicts},
 };
 use futures::future::join_all;
-use lattice_api::{Source, following::UpstreamState, wire::Outcome};
+use lattice_api::{
+    Source,
+    following::UpstreamState,
+    wire::{ErrorCode, Outcome},
+};
 use lattice_protocol::{Block, Secret, Verdict};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use std::{ops::Range, sync::Arc};
@@ -148,6 +152,27 @@ async fn nor_does_such_a_gap_hide_a_rival() {
         assert_eq!(follower.status().verdict_count, 3);
     };
     join_all((0..3).map(differ_in)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upstream_whose_last_verdict_lies_in_the_gap_only_lags() {
+    let beside = async |(count, has_era_ended)| {
+        let ahead = without_nine(&verdicts(0..14)).await;
+        if has_era_ended {
+            ahead.rotate(1);
+        }
+        let laggard = Validator::with(&genesis(), &verdicts(0..count)).await;
+        laggard.conduct.lock().refuses_history = Some(ErrorCode::Internal);
+        let follower = Running::behind(&[&ahead.url, &laggard.url]).await;
+        ahead.run_until(|| follower.is_ready_with(14)).await;
+        laggard.conduct.lock().refuses_history = None;
+        let has_stopped = || follower.task.is_finished();
+        ahead.run_until(|| follower.state(1) == UpstreamState::Lagging || has_stopped()).await;
+        assert!(!has_stopped(), "an upstream with {count} verdicts has stopped it");
+        ahead.grow(&verdicts(14..15));
+        ahead.run_until(|| follower.is_ready_with(15)).await;
+    };
+    join_all((1..=9).flat_map(|count| [(count, false), (count, true)]).map(beside)).await;
 }
 
 #[tokio::test]
