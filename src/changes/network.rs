@@ -123,6 +123,17 @@ impl Network {
         Ok(follow(&self.client, &mut self.succession).await?)
     }
 
+    /// As [`Self::refresh`], but a list that has not changed costs no second request. With two in each
+    /// turn, a proxy could give every list to a node that stands still.
+    async fn poll(&mut self) -> anyhow::Result<()> {
+        let page = motions_since(&self.client, self.pending.height).await?;
+        if page != self.pending {
+            self.pending = page;
+            follow(&self.client, &mut self.succession).await?;
+        }
+        Ok(())
+    }
+
     /// Behind a proxy, the list may come from a node that has yet to see what another has confirmed.
     pub async fn refresh_after(&mut self, confirmed: &[Petition]) -> anyhow::Result<()> {
         self.refresh().await?;
@@ -155,7 +166,7 @@ impl Network {
     pub async fn refresh_until(&mut self, holds: impl Fn(&Self) -> bool) -> anyhow::Result<()> {
         while !holds(self) {
             tokio::time::sleep(Duration::from_millis(500)).await;
-            self.refresh().await?;
+            self.poll().await?;
         }
         Ok(())
     }
@@ -170,7 +181,7 @@ impl Network {
             let listed =
                 self.succession.handovers().partition_point(|it| it.header.height <= height);
             let era = tokio::select! {
-                refreshed = self.refresh() => {
+                refreshed = self.poll() => {
                     refreshed?;
                     continue;
                 }

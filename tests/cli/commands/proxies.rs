@@ -191,3 +191,35 @@ async fn a_refused_copy_does_not_displace_a_slow_answer() {
         assert_eq!(client.read::<u8>("/v1/status").await.unwrap(), 7);
     }
 }
+
+/// All nodes list a passed motion twice. One is then cut off, and the others make the change.
+#[test]
+fn a_wait_for_a_change_does_not_stay_in_step_with_the_proxy() {
+    let changes = vec![Change::Address { validator: 2, address: "127.0.0.1:1".into() }];
+    let motion = Motion { validator: 3, serial: 0, changes: changes.clone() };
+    let passed = json!([{"id": motion.id(), "motion": motion, "stage": "passed", "height": 64}]);
+    let made = json!({"handovers": [first_handover(changes)], "next": 1, "total": 1});
+    for (nodes, cut_off) in [2, 4].into_iter().flat_map(|n| (0..n).map(move |it| (n, it))) {
+        let (turn, lists, passed, made) =
+            (Cell::new(0), Cell::new(0), passed.clone(), made.clone());
+        let proxy = node_by_target(move |target, _| {
+            let is_behind = turn.replace(turn.get() + 1) % nodes == cut_off || lists.get() < 2;
+            match path_of(target) {
+                "/v1/motions" if is_behind => {
+                    lists.update(|it| it + 1);
+                    Some((200, motions(passed.clone())))
+                }
+                "/v1/motions" => {
+                    let mut page = motions(json!([]));
+                    (page["height"], page["era"]) = (70.into(), 1.into());
+                    Some((200, page))
+                }
+                "/v1/handovers" if !is_behind && target.ends_with("from=0") => {
+                    Some((200, made.clone()))
+                }
+                _ => None,
+            }
+        });
+        folder().says(&format!("pending --wait --timeout 20s {proxy}"), 0, "Nothing is pending");
+    }
+}
