@@ -34,6 +34,9 @@ const MOST_UNITS_A_CALL: RangeInclusive<u64> = 1 << 10..=1 << 20;
 /// Where units are so cheap that an ordinary call is shorter, calls are lengthened to this. Their
 /// own cost would otherwise pass for the block's.
 const SHORTEST_CALL: Duration = Duration::from_micros(250);
+/// A call may take so many times as long as one of a single unit. Where that is mostly the call's own
+/// cost, fewer units would only mean more calls, each slice's smaller than the last.
+const CALLS_COSTS: u32 = 4;
 /// A block that has hung the executor is run again in calls of this part of an ordinary one.
 const SHORT_CALL_PART: u64 = 64;
 
@@ -108,10 +111,17 @@ impl<R> TimedRun<R> {
 struct Batch {
     units: u64,
     time: Duration,
+    /// The quickest call of the latest slice that was run unit by unit.
+    single: Duration,
 }
 
 impl Batch {
-    const UNKNOWN: Self = Self { units: 2, time: Duration::ZERO };
+    const UNKNOWN: Self = Self { units: 2, time: Duration::ZERO, single: Duration::ZERO };
+
+    /// The units that a slice's chunks are cut from. With dear calls it ends before all are done.
+    fn plan(self, budget: Duration) -> u64 {
+        self.units_in(budget.max(self.single * CALLS_COSTS * CHUNKS as u32))
+    }
 
     fn units_in(self, budget: Duration) -> u64 {
         let scale = budget.div_duration_f64(self.time).min(GROWTH);
@@ -168,7 +178,7 @@ impl<E: Executor> Stopwatch<E> {
 
     /// Whether [`TimedRun::keep_calls_short`] would shorten those of the run's next slice.
     pub(crate) fn has_long_calls(&self, timed: &TimedRun<E::Run>) -> bool {
-        let chunk = timed.batch.units_in(LONGEST_SLICE).div_ceil(CHUNKS as u64);
+        let chunk = timed.batch.plan(LONGEST_SLICE).div_ceil(CHUNKS as u64);
         chunk.min(self.call_limit(timed)) > self.most_units / SHORT_CALL_PART
     }
 
@@ -242,7 +252,7 @@ impl<E: Executor> Stopwatch<E> {
     ) -> Result<(Duration, Option<Steps>), LocalError> {
         let done_before = timed.units_done;
         let part = timed.units.div_ceil(FEWEST_SLICES).max(timed.batch.units_in(FINEST_SLICE));
-        let planned = timed.batch.units_in(budget).min(part);
+        let planned = timed.batch.plan(budget).min(part);
         let units = planned.min(timed.units - done_before);
         let mut chunks = self.chunks(timed, units, budget)?;
         let time: Duration = chunks.iter().map(|chunk| chunk.time).sum();
@@ -250,7 +260,10 @@ impl<E: Executor> Stopwatch<E> {
         let (calm, doubt) = without_noise(&mut chunks);
         // A block's last few units are too short a batch to size the next block's by.
         if units == planned && timed.is_running() {
-            timed.batch = Batch { units: timed.units_done - done_before, time };
+            let units = timed.units_done - done_before;
+            let quickest = chunks.iter().map(|chunk| chunk.time).min();
+            let single = quickest.filter(|_| units == chunks.len() as u64);
+            timed.batch = Batch { units, time, single: single.unwrap_or(timed.batch.single) };
             if E::EVEN_UNITS {
                 timed.batch.time = calm + doubt;
                 self.batch = timed.batch;

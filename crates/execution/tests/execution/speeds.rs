@@ -352,3 +352,44 @@ fn known_issue_spells_of_a_few_probes_turn_no_reading() {
         Flickering::<false>::new(0.1, period_ms * 0.7, period_ms).assert_reads_rightly(20);
     }
 }
+
+/// A steady machine in virtual time, where a unit takes a microsecond and each call so many more.
+struct DearCalls<const EVEN: bool>(u64);
+
+impl<const EVEN: bool> DearCalls<EVEN> {
+    fn reading(self) -> Reading {
+        reading(Stopwatch::on(Clock::Virtual(|| NOW.get()), self, CpuShare::FULL), GOOD_US)
+    }
+}
+
+impl<const EVEN: bool> Executor for DearCalls<EVEN> {
+    type Run = ();
+    const EVEN_UNITS: bool = EVEN;
+
+    fn begin(&mut self, _: &Block) -> Result<(), LocalError> {
+        Ok(())
+    }
+
+    fn advance(&mut self, (): &mut (), units: u64) -> Result<(), LocalError> {
+        NOW.set(NOW.get() + Duration::from_micros(self.0 + units));
+        Ok(())
+    }
+
+    fn result(&mut self, (): &()) -> HexBytes<32> {
+        HexBytes([0; 32])
+    }
+
+    fn probe(&mut self) {
+        NOW.set(NOW.get() + Duration::from_nanos(PROBE_NS as u64 / CHUNKS as u64));
+    }
+}
+
+#[test]
+fn what_each_call_costs_does_not_make_a_good_block_endless() {
+    for call_us in (0..=2000).step_by(100) {
+        for it in [DearCalls::<true>(call_us).reading(), DearCalls::<false>(call_us).reading()] {
+            let is_good = it.finding == Finding::Valid && it.estimate_us() <= 1_400_000;
+            assert!(is_good && it.estimate_us() >= 790_000, "calls of {call_us} µs: {it:?}");
+        }
+    }
+}
