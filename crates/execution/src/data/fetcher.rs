@@ -15,7 +15,7 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, Weak},
-    time::Instant,
+    time::{Duration, Instant},
 };
 use tokio::{
     runtime,
@@ -28,6 +28,7 @@ pub struct Fetcher {
     me: ValidatorId,
     lanes: LaneCount,
     depot: Arc<Mutex<Depot>>,
+    observed: Instant,
 }
 
 /// The threads of the node, the lanes and the runtime take turns at it. None waits meanwhile.
@@ -91,14 +92,23 @@ impl Fetcher {
             Mutex::new(Depot { this, stock, lanes, source, fetches, runtime, _running })
         });
         update(&Arc::downgrade(&depot), |depot| serve(depot, errands));
-        Ok(Self { me, lanes: count, depot })
+        Ok(Self { me, lanes: count, depot, observed: Instant::now() })
+    }
+
+    /// [`Worker::observe`] for a caller with a clock of its own, by which the last call was `real` ago.
+    pub fn observe_after(&mut self, real: Duration, ledger: &Ledger, planner: &Planner) {
+        let agenda = planner.agenda(ledger, self.me);
+        update(&Arc::downgrade(&self.depot), |depot| {
+            depot.stock.skip_what_it_missed(real, ledger.now_us());
+            depot.stock.follow(ledger, agenda);
+        });
     }
 }
 
 impl Worker for Fetcher {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
-        let agenda = planner.agenda(ledger, self.me);
-        update(&Arc::downgrade(&self.depot), |depot| depot.stock.follow(ledger, agenda));
+        let last = std::mem::replace(&mut self.observed, Instant::now());
+        self.observe_after(self.observed - last, ledger, planner);
     }
 
     fn lanes(&self) -> LaneCount {

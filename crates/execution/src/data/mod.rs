@@ -11,6 +11,7 @@ mod isolated;
 mod jam;
 mod need;
 mod places;
+mod presence;
 mod process;
 mod stock;
 #[cfg(test)]

@@ -224,15 +224,18 @@ impl Need {
         duty: &Duty,
         now_us: u64,
         height_us: u64,
+        present_us: u64,
         shard: &Shard,
     ) -> bool {
         let due_us = data_due_us(height_us);
         // Those who stand in for the dead are asked late, and a missing block needs their passes too.
         // That, or slow heights, cuts the wait short only if it saves the minute, and nothing says that
-        // the data will come.
+        // the data will come. A node that has been away is late by its own fault, and may have forgotten
+        // how slow the store is.
         let last_us = duty.logged_us + due_us + LATEST_PASS_US;
         let left_us = last_us.saturating_sub(self.turn.wanted_us.unwrap_or(0));
-        let may_hurry = left_us >= LEAST_WAIT_US && !self.is_to_be_had;
+        let may_hurry =
+            left_us >= LEAST_WAIT_US && !self.is_to_be_had && duty.logged_us >= present_us;
         let wait_us = if may_hurry {
             left_us.min(due_us).max(shard.latest_fetch_us * 3 / 2).min(DATA_DUE_US)
         } else {

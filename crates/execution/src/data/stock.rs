@@ -4,13 +4,17 @@ use super::{
     jam::Jam,
     need::{Need, Progress, State},
     places::Places,
+    presence::Presence,
     turn::Turn,
 };
 use crate::{Fault, LaneFigures, job::DATA_DUE_US, team::SILENCES_SHOWN};
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Duty, DutyKind};
 use lattice_protocol::{Block, BlockRef, Digest, ValidatorId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 /// The verdict that a node works from may yet be lost with its batch, and its peers may be behind.
 const KEPT_FOR_US: u64 = 10_000_000;
@@ -33,6 +37,9 @@ pub(super) struct Stock {
     me: ValidatorId,
     agenda: Agenda,
     now_us: u64,
+    presence: Presence,
+    /// Since when it has seen the log as it happened.
+    present_us: u64,
     needs: BTreeMap<BlockRef, Need>,
     places: Places,
     /// The salts whose data the source may have, and since when no validator has needed each.
@@ -66,6 +73,13 @@ impl Stock {
 
     pub fn note_held(&mut self, held: Vec<Digest>) {
         held.into_iter().for_each(|salt| _ = self.kept.entry(salt).or_default());
+    }
+
+    /// Call it before [`Self::follow`], with the real time since the last call.
+    pub fn skip_what_it_missed(&mut self, real: Duration, log_us: u64) {
+        if let Some(missed_us) = self.presence.missed_us(real, log_us.saturating_sub(self.now_us)) {
+            (self.now_us, self.present_us) = (self.now_us + missed_us, log_us);
+        }
     }
 
     pub fn follow(&mut self, ledger: &Ledger, agenda: Agenda) {
@@ -278,11 +292,12 @@ impl Stock {
                 continue;
             }
             let shard = *self.places.of(duty.block.shard);
-            let has_had_its_turn = need.has_had_its_time(duty, now_us, height_us, &shard)
-                && !self.is_in_a_crowd(duty.reference)
-                && (self.jam.is_ruled_out(now_us)
-                    || !need.may_be_jammed(&shard)
-                    || self.ahead_of(duty.reference).count() == 1);
+            let has_had_its_turn =
+                need.has_had_its_time(duty, now_us, height_us, self.present_us, &shard)
+                    && !self.is_in_a_crowd(duty.reference)
+                    && (self.jam.is_ruled_out(now_us)
+                        || !need.may_be_jammed(&shard)
+                        || self.ahead_of(duty.reference).count() == 1);
             if has_had_its_turn || need.is_exhausted(duty, height_us) {
                 let need = self.needs.get_mut(&duty.reference).expect("each duty has one");
                 let BlockRef { shard, slot, .. } = duty.reference;

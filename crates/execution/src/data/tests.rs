@@ -1,5 +1,6 @@
 //! The stock against slow stores in log time, with the real ledger and planner.
 
+mod absences;
 mod blocking;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]

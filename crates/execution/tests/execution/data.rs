@@ -127,7 +127,7 @@ impl Validator {
     fn height(&mut self, step_ms: u64, entries: &[Entry]) {
         let effects = self.net.after(1000 * step_ms, entries);
         self.planner.follow(&self.net.ledger, &effects);
-        self.fetcher.observe(&self.net.ledger, &self.planner);
+        self.fetcher.observe_after(Duration::from_millis(step_ms), &self.net.ledger, &self.planner);
     }
 
     fn wait(&mut self, seconds: u64) {
@@ -387,13 +387,15 @@ fn a_block_whose_source_hangs_is_rejected_within_its_minute_even_with_a_third_do
     let start =
         |id| (id, Validator::in_seat(id, Net::cold(net.ledger.rules().clone()), Vec::new()));
     let mut living = Vec::from_iter((33..100).map(start));
+    living.iter_mut().for_each(|(_, it)| it.fetcher.observe(&net.ledger, &planner));
     let block = net.submit();
     let verdict = (0..110).find_map(|_| {
         let passing = living.iter().filter(|(_, it)| it.stats.snapshot().withheld > 0);
         let mut effects =
             net.after(500_000, &Vec::from_iter(passing.map(|&(id, _)| unable(id, block))));
         planner.follow(&net.ledger, &effects);
-        living.iter_mut().for_each(|(_, it)| it.fetcher.observe(&net.ledger, &planner));
+        let real = Duration::from_millis(500);
+        living.iter_mut().for_each(|(_, it)| it.fetcher.observe_after(real, &net.ledger, &planner));
         effects.verdicts.pop()
     });
     assert_eq!(verdict.unwrap().reason, Some(Reason::Unavailable));
