@@ -26,6 +26,8 @@ enum Store {
     Hanging,
     /// It hangs on shard 0, and is distant for the others.
     LackingAShard(u64),
+    /// It hangs on shard 0, and serves the others in turn. Only shard 0's waits count.
+    InTurnButForAShard(u64),
     /// It serves in turn, a second each, and hangs on the third block of shard 0.
     JammedByOne,
     /// It is distant, but serves nothing while it hangs on that block.
@@ -62,7 +64,10 @@ struct Request {
 impl Store {
     fn hangs_on(self, block: BlockRef) -> bool {
         matches!((self, block.slot), (Self::Hanging, _) | (Self::FallingSilent(_), 4..))
-            || matches!((self, block.shard), (Self::LackingAShard(_), 0))
+            || matches!(
+                (self, block.shard),
+                (Self::LackingAShard(_) | Self::InTurnButForAShard(_), 0)
+            )
             || matches!(
                 (self, block.shard, block.slot),
                 (Self::JammedByOne | Self::DistantUntilJammed(_), 0, 2)
@@ -80,7 +85,7 @@ impl Store {
             Self::Distant(each_s) | Self::FallingSilent(each_s) | Self::LackingAShard(each_s) => {
                 (usize::MAX, each_s as f64)
             }
-            Self::InTurn(each_s) => (1, each_s as f64),
+            Self::InTurn(each_s) | Self::InTurnButForAShard(each_s) => (1, each_s as f64),
             Self::SharingALine(each_s) | Self::SharingUnevenly(each_s) => {
                 (usize::MAX, (each_s * count) as f64)
             }
@@ -159,7 +164,9 @@ fn play(
                 store.hangs_on(verdict.block()) || passed_on.contains(&verdict.block());
             assert!(is_accepted || is_lacking, "{store:?}: {verdict:?}");
             let is_it = |it: &mut (Block, u64)| it.0.reference() == verdict.block();
-            longest_s = longest_s.max(now_s - open.extract_if(.., is_it).next().unwrap().1);
+            let wait_s = now_s - open.extract_if(.., is_it).next().unwrap().1;
+            let is_backlog = is_accepted && matches!(store, Store::InTurnButForAShard(_));
+            longest_s = longest_s.max(if is_backlog { 0 } else { wait_s });
         }
         if open.is_empty() && now_s >= seconds {
             return Ending { longest_wait_s: longest_s, passed_on };
@@ -414,6 +421,38 @@ fn a_quick_shard_does_not_show_that_another_stands_in_no_queue() {
             _ => Vec::new(),
         });
     }
+}
+
+/// Shard 1 sends eight blocks, and shard 0 one `after_s` later.
+fn behind_a_backlog_s(store: Store, after_s: u64) -> u64 {
+    longest_wait_s(store, after_s + 1, |now_s| {
+        let burst = (0..8).filter(|_| now_s == 0).map(|slot| block(1, slot));
+        burst.chain((now_s == after_s).then(|| block(0, 0))).collect()
+    })
+}
+
+#[test]
+fn a_backlog_that_is_asked_for_later_does_not_delay_another_shards_rejection() {
+    for after_s in 0..20 {
+        let wait_s = behind_a_backlog_s(Store::InTurnButForAShard(25), after_s);
+        assert!(wait_s < 60, "{wait_s} s for a block that came after {after_s} s");
+    }
+}
+
+#[test]
+fn a_good_block_behind_another_shards_backlog_gets_its_turn() {
+    for (each_s, after_s) in (1..=28).step_by(3).flat_map(|it| (0..40).map(move |s| (it, s))) {
+        behind_a_backlog_s(Store::InTurn(each_s), after_s);
+    }
+}
+
+/// Until the backlog has been served, the node sees the same as in the test above.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_a_backlog_that_was_asked_for_earlier_delays_no_rejection_either() {
+    let wait_s = behind_a_backlog_s(Store::InTurnButForAShard(25), 25);
+    assert!(wait_s < 180, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 60, "a rejection is late: {wait_s} s");
 }
 
 #[test]
