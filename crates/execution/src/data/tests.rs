@@ -482,3 +482,28 @@ fn known_issue_a_leaver_releases_its_data() {
     stock.follow(&Net::new(4, 1, 3).ledger, <_>::default());
     assert!(matches!(stock.actions()[..], [Action::Release(_)]), "the data stays");
 }
+
+/// A pass ends the duty, and a change of keys drops the pass (G6), so the duty comes back.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_a_pass_that_a_rotation_drops_is_made_again_at_once() {
+    let (mut net, mut planner, mut stock) = (Net::new(4, 1, 3), Planner::default(), Stock::new(0));
+    let (mut entries, mut passes_s) = (vec![Entry::Block(signed(block(0, 0)))], Vec::new());
+    for now_s in 0..100 {
+        let effects = net.after(1_000_000, &std::mem::take(&mut entries));
+        planner.follow(&net.ledger, &effects);
+        let is_logged = passes_s.last().is_some_and(|&at_s| now_s <= at_s + 3);
+        let agenda = if is_logged { <_>::default() } else { planner.agenda(&net.ledger, 0) };
+        stock.follow(&net.ledger, agenda);
+        for action in stock.actions() {
+            match action {
+                Action::Cancel(block) => stock.note_fetch(block, Err("cancelled".into()), 0),
+                Action::Pass(_) => passes_s.push(now_s),
+                _ => {}
+            }
+        }
+    }
+    let again_s = passes_s[1] - passes_s[0];
+    assert!(again_s < 30, "it has grown worse: {again_s} s");
+    assert!(again_s < 10, "a rejection is late: {again_s} s");
+}

@@ -16,6 +16,8 @@ enum Harm {
     Poisons,
     LeaksFiles,
     IsMissing,
+    /// No process has room for it, and from its second try on it is missing.
+    IsOversizedAtFirst,
     BlocksItsThread,
     Spins,
     HoldsALock,
@@ -24,6 +26,7 @@ enum Harm {
 #[derive(Clone, Copy, Debug)]
 struct Story {
     harm: Harm,
+    shards: u8,
     bad_blocks: u32,
     /// How long a fetch takes until it does the harm, and how long a good one takes.
     harm_s: u64,
@@ -49,7 +52,15 @@ struct Process {
 
 impl Story {
     fn of(harm: Harm) -> Self {
-        Self { harm, bad_blocks: 1, harm_s: 1, fetch_s: 5, opening_s: 1, is_blocking: false }
+        Self {
+            harm,
+            shards: 20,
+            bad_blocks: 1,
+            harm_s: 1,
+            fetch_s: 5,
+            opening_s: 1,
+            is_blocking: false,
+        }
     }
 
     fn is_bad(self, block: &Block) -> bool {
@@ -57,7 +68,7 @@ impl Story {
     }
 
     /// `None` if the call does not return.
-    fn outcome(self, block: &Block, process: &mut Process) -> Option<Result<(), String>> {
+    fn outcome(self, block: &Block, process: &mut Process, now: u64) -> Option<Result<(), String>> {
         let (is_bad, was_harmed) = (self.is_bad(block), process.is_harmed);
         process.is_harmed |= is_bad;
         match self.harm {
@@ -67,7 +78,10 @@ impl Story {
             Harm::LeaksFiles => Some(Ok(())),
             _ if !is_bad => Some(Ok(())),
             Harm::Panics | Harm::Poisons => Some(Err(format!("{PANICKED}: a malformed header"))),
-            Harm::IsMissing => Some(Err("not found".into())),
+            Harm::IsOversizedAtFirst if now < block.units + 2 * TICKS_PER_S => {
+                Some(Err("memory allocation failed".into()))
+            }
+            Harm::IsMissing | Harm::IsOversizedAtFirst => Some(Err("not found".into())),
             _ => None,
         }
     }
@@ -77,7 +91,8 @@ impl Story {
         let (mut errands, mut process) = (Errands::default(), Process::default());
         let ((answered, answers), mut wishes) = (mpsc::channel(), Vec::<(Block, _)>::new());
         let (mut ending, mut opens_at, mut due) = (Ending::default(), 0, Vec::new());
-        for (slot, shard) in (0..20_u32).flat_map(|slot| (0..20).map(move |it| (slot, it))) {
+        for (slot, shard) in (0..20_u32).flat_map(|slot| (0..self.shards).map(move |it| (slot, it)))
+        {
             let salt = Digest::of(&[&slot.to_be_bytes(), &[shard]]);
             let at = 60 * u64::from(slot) + 3 * u64::from(shard);
             // Its units say when it came.
@@ -139,7 +154,7 @@ impl Story {
             if self.harm != Harm::AbortsOnAnotherThread {
                 errands.note_work(id, Some(1));
             }
-            match self.outcome(&block, process) {
+            match self.outcome(&block, process, now) {
                 Some(outcome) => errands.note_outcome(id, outcome),
                 None if ABORTS.contains(&self.harm) => return Some(true),
                 None => {}
@@ -167,7 +182,7 @@ fn other_shards_keep_their_minute_however_often_and_obscurely_one_shards_data_ab
     for (harm, is_blocking) in ABORTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         for (harm_s, fetch_s) in [(0, 1), (1, 1), (0, 5), (2, 5), (5, 5), (5, 1)] {
             for bad_blocks in [1, 2, 18] {
-                let story = Story { harm, bad_blocks, harm_s, fetch_s, opening_s: 1, is_blocking };
+                let story = Story { bad_blocks, harm_s, fetch_s, is_blocking, ..Story::of(harm) };
                 let ending = story.play();
                 assert!(ending.longest_wait_s < 55, "{story:?}: {ending:?}");
             }
@@ -256,6 +271,17 @@ fn data_that_no_process_has_room_for_costs_only_one() {
         errands.note_outcome(oversized, Err("memory allocation failed".into()));
     }
     assert_eq!(reopenings, 1);
+}
+
+/// Only a block that is short in two processes shows that it is no leak.
+#[test]
+#[should_panic(expected = "other shards are late")]
+fn known_issue_so_does_data_that_is_oversized_only_for_a_moment() {
+    let story =
+        Story { shards: 2, bad_blocks: 18, fetch_s: 12, ..Story::of(Harm::IsOversizedAtFirst) };
+    let ending = story.play();
+    assert!(ending.longest_wait_s < 150, "it has grown worse: {ending:?}");
+    assert!(ending.longest_wait_s < 60, "other shards are late: {ending:?}");
 }
 
 #[test]
