@@ -191,6 +191,17 @@ fn other_shards_keep_their_minute_however_often_and_obscurely_one_shards_data_ab
 }
 
 #[test]
+#[should_panic(expected = "other shards are late")]
+fn known_issue_so_they_do_if_their_fetches_take_long() {
+    let waits_s = ABORTS.map(|harm| {
+        let story = Story { shards: 2, bad_blocks: 18, harm_s: 7, fetch_s: 18, ..Story::of(harm) };
+        story.play().longest_wait_s
+    });
+    assert!(waits_s.iter().all(|&it| it < 110), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&it| it < 60), "other shards are late: {waits_s:?}");
+}
+
+#[test]
 fn a_source_that_still_serves_others_stays_open() {
     for harm in [Harm::Panics, Harm::IsMissing, Harm::BlocksItsThread] {
         for (fetch_s, opening_s) in [(1, 1), (18, 1), (28, 70)] {
