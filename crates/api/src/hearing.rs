@@ -4,13 +4,14 @@
 use crate::{
     CurrentQuery, Query, Submission,
     following::{Testimony, TestimonyReceipt},
+    routes::{events::keep_browsers_trying, origins},
     wire::{ErrorBody, ErrorCode, HealthReport, Status},
 };
 use axum::{
     Json, Router,
     extract::State,
     http::header::CONNECTION,
-    middleware::map_response,
+    middleware::{from_fn, map_response},
     response::Response,
     routing::{get, post},
 };
@@ -62,6 +63,9 @@ impl Hearing {
             .route("/health", get(async |it| HealthReport::from(status(it).await)))
             .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
             .fallback(async move || ErrorCode::CatchingUp.because(self.why))
+            .layer(from_fn(origins::answer_preflight))
+            .layer(from_fn(keep_browsers_trying))
+            .layer(from_fn(origins::allow))
             // Its client's next request must reach the node that then has the port.
             .layer(map_response(async |response: Response| ([(CONNECTION, "close")], response)))
             .with_state(Arc::new(self));

@@ -2,11 +2,11 @@
 
 mod absence;
 mod changes;
-mod events;
+pub(crate) mod events;
 pub(crate) mod extract;
 mod following;
 mod node;
-mod origins;
+pub(crate) mod origins;
 mod proofs;
 mod receipts;
 mod shards;
