@@ -49,7 +49,9 @@ impl Polling<'_> {
         // A proxy that takes its nodes in turn could give every single poll to the same bad one.
         let has_failed = self.upstream.has_been_tried()
             && matches!(self.upstream.status().state, UpstreamState::Lagging | UpstreamState::Down);
-        let copies = (0..=u8::from(has_failed)).map(|_| Box::pin(self.upstream.stretch(query)));
+        let copies = 1 + u32::from(has_failed);
+        let answers = copies * self.follower.upstreams.len() as u32;
+        let copies = (0..copies).map(|_| Box::pin(self.upstream.stretch_among(query, answers)));
         let answer = select_ok(copies).await.map(|(stretch, _)| stretch);
         let (stretch, start) = match answer {
             Ok(stretch) => (stretch, Start::At(from)),

@@ -119,17 +119,30 @@ impl Upstream {
     }
 
     pub async fn stretch(&self, query: StretchQuery) -> Result<Stretch, Failure> {
-        self.history(query).await
+        self.stretch_among(query, 1).await
+    }
+
+    /// With time for so many answers, which may share one line.
+    pub async fn stretch_among(
+        &self,
+        query: StretchQuery,
+        answers: u32,
+    ) -> Result<Stretch, Failure> {
+        self.history(query, LONGEST_ANSWER * answers).await
     }
 
     /// The hash of verdict `from`, with its unchecked proof in the tree of `size`.
     pub async fn leaf(&self, from: u64, size: u64) -> Option<ProvedLeaf> {
         let query = StretchQuery { from, size: Some(size), leaf: Some(true), ..<_>::default() };
-        self.history(query).await.ok()?
+        self.history(query, LONGEST_ANSWER).await.ok()?
     }
 
-    async fn history<T: DeserializeOwned>(&self, query: StretchQuery) -> Result<T, Failure> {
-        let body = body(self.get("/v1/history").query(&query), SILENCE).await?;
+    async fn history<T: DeserializeOwned>(
+        &self,
+        query: StretchQuery,
+        time: Duration,
+    ) -> Result<T, Failure> {
+        let body = body(self.get("/v1/history").query(&query).timeout(time), SILENCE).await?;
         postcard::from_bytes(&body).map_err(|_| Failure::Garbled)
     }
 }

@@ -2,9 +2,10 @@
 
 use crate::{
     mock::{SEED, STAKES},
-    rig::{Running, Validator, genesis, in_turn, until, verdict, verdicts},
+    rig::{Running, Validator, genesis, in_turn, listen, until, verdict, verdicts},
 };
-use futures::{StreamExt, TryStreamExt, future::join_all};
+use axum::{Router, body::Body, http::Uri};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use lattice_api::{
     Source,
     client::FIRST_EVENT_ID,
@@ -14,7 +15,8 @@ use lattice_api::{
 use lattice_protocol::{
     Change, Decision, Extension, SNAPSHOT_HEIGHTS, Secret, StakeProof, Verdict,
 };
-use std::time::Duration;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::Mutex;
 
 fn page(stretch: &mut Stretch) -> &mut Vec<Verdict> {
     &mut stretch.page.as_mut().unwrap().verdicts
@@ -249,4 +251,27 @@ async fn a_verdict_is_denied_beside_an_upstream_that_hears_its_peers_but_cannot_
 async fn a_height_that_no_one_has_does_not_cut_off_a_slow_upstream() {
     let claims = [(0, Some(u64::MAX)), (3, Some(1))];
     assert_eq!(beside_claims(claims, "/v1/status?current=true").await, None);
+}
+
+/// A page alone takes 15 s on this line, and each of three copies 45 s.
+#[tokio::test]
+async fn upstreams_that_share_a_thin_line_do_not_starve_each_other() {
+    let validator = Validator::with(&genesis(), &verdicts(0..200)).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let whole = http.get(format!("{}/v1/history", validator.url)).send().await.unwrap();
+    let packet = whole.bytes().await.unwrap().len() / 150;
+    let (url, line) = (validator.url.clone(), Arc::new(Mutex::new(())));
+    let pass = async move |uri: Uri| {
+        let answer = http.get(format!("{url}{uri}")).send().await.unwrap().bytes().await.unwrap();
+        let packets = stream::iter(Vec::from_iter(answer.chunks(packet).map(Vec::from)));
+        Body::from_stream(packets.zip(stream::repeat(line)).then(async |(packet, line)| {
+            let _turn = line.lock().await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Ok::<_, Infallible>(packet)
+        }))
+    };
+    let (listener, thin) = listen().await;
+    tokio::spawn(lattice_api::serve(listener, Router::new().fallback(pass)));
+    let follower = Running::behind(&[&*thin; 3]).await;
+    until(|| follower.status().verdict_count == 200).await;
 }
