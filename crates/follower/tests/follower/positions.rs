@@ -124,6 +124,20 @@ async fn a_refusal_says_where_to_read_again() {
     }
 }
 
+#[tokio::test]
+async fn a_pager_of_0_5_0_reads_all_of_a_continued_history() {
+    for version in [5, 6] {
+        let [_, new] = old_and_new(version, false).await;
+        for from in 0..12 {
+            assert_eq!(
+                get(&new, &format!("/v1/verdicts?from={from}")).await.status(),
+                200,
+                "{from}"
+            );
+        }
+    }
+}
+
 /// A reader of the new history sends the very same requests.
 #[tokio::test]
 #[should_panic(expected = "verdicts are skipped")]

@@ -8,7 +8,7 @@ use axum::{Router, body::Body, http::Uri};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use lattice_api::{
     Source,
-    client::FIRST_EVENT_ID,
+    client::{FIRST_EVENT_ID, once_sure},
     following::{Stretch, UpstreamState::*},
     wire::{ErrorCode, Event, Status},
 };
@@ -274,4 +274,26 @@ async fn upstreams_that_share_a_thin_line_do_not_starve_each_other() {
     tokio::spawn(lattice_api::serve(listener, Router::new().fallback(pass)));
     let follower = Running::behind(&[&*thin; 3]).await;
     until(|| follower.status().verdict_count == 200).await;
+}
+
+/// The middle follower has a validator that cannot ask its peers, and a follower of a sound one.
+#[tokio::test]
+#[should_panic(expected = "the question goes unanswered")]
+async fn known_issue_a_follower_behind_one_with_a_mute_validator_is_sure_too() {
+    let sound = Validator::with(&genesis(), &[]).await;
+    let mute = Validator::of(&sound).await;
+    let beside = Running::behind(&[&sound.url]).await;
+    let middle = Running::behind(&[&mute.url, beside.client.url()]).await;
+    let last = Running::behind(&[middle.client.url()]).await;
+    let are_current = || [0, 1].map(|it| middle.state(it)) == [Current; 2];
+    sound.run_until(|| last.is_ready_with(0) && are_current()).await;
+    mute.conduct.lock().claims = Some((Duration::from_secs(5), None));
+    for (follower, flaw) in
+        [(middle, "it is unsure"), (last, "the question goes unanswered")].each_ref()
+    {
+        let client = follower.client.clone();
+        let answer = tokio::spawn(async move { once_sure(|| client.current_status()).await });
+        sound.run_until(|| answer.is_finished()).await;
+        assert!(answer.await.unwrap().is_ok(), "{flaw}");
+    }
 }
