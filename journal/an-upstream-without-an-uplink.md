@@ -15,3 +15,17 @@ A block's account gets the same bound. Receipts do not: there the slow upstream 
 **Cost.** Such a read takes 2.5 s. An honest upstream that needs longer has no say beside a liar, though the follower still gets its heights meanwhile.
 
 **Tests.** `a_verdict_is_denied_beside_an_upstream_that_hears…` fails without the bound. `a_height_that_no_one_has…` guards its condition. The tester's case now gives 0 of 90, and 0 of 30 with total loss.
+
+## What stays
+
+**A refusal still gets 503.** The follower sees one refusal and one upstream that is unsure. It sees the same if the first lies, and the second has passed the request on just before it was cut off. Passing the refusal on would then give a 4xx for a request that counted.
+`known_issue_a_refusal_is_passed_on_beside…` shows the first case, and `a_refusal_is_not_passed_on_while…` guards the second.
+
+**So does a read, one follower further down.** A later tester gave a follower that validator and a follower of a sound one. A follower behind it answered 503 to 17 of 85 reads. Followers share their questions, so a question cannot list where it has been, and goes only to nearer upstreams.
+
+| Option | Why it was not built |
+|---|---|
+| Ask the others too once the nearer ones fail | In a halt all fail, and questions would circle for good |
+| Always ask one that is as near, marked so that it goes on downward | It ends, but each tier then waits up to 2.5 s for a slow neighbour, and two such tiers use up a client's 5 s |
+
+`known_issue_a_follower_behind_one_with_a_mute…` shows it.

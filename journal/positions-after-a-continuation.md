@@ -11,3 +11,9 @@
 **Cost.** 0.5.0 refuses the new ids. After a fork all old positions are refused, since no anchor says where the sides parted.
 
 **What remains.** An id of 0.5.0 can still skip across a continuation from a height of protocol 5: it looks like one given out afterwards. So can a pager that sends no header, once the new history has grown past its `from`.
+
+## Why that cannot be mended
+
+We tried taking every position that names no history for one of the first history. Nothing was skipped then. But a pager that follows 0.5.0's manual got 410 for each page after the anchor, for good, and so did a stream with an id that 0.5.0 gave out after a continuation. It was undone.
+
+A stale reader and a sound one send the same bytes, so a node must serve both or neither. `a_pager_of_0_5_0_reads_all_of_a_continued_history` and `an_id_of_0_5_0_resumes` send the very requests that the expected failure wants refused.
