@@ -11,7 +11,7 @@
 | "Nothing matches" for 8 digits of a digest | They were not taken for one | It says that 16 are needed | `truths`, seen failing |
 | 338 shards in 341 rows | The ranking changed between two pages | One page has all. The paging is deleted | `shards`, on a log that stands still, so it did not show the bug |
 | "No quorum for 20 s" for 30 s | A silence counts from the first to the last poll that it fell on | "20 s or more", and "at least 3 validators" | `hang`, not run without the fix |
-| "Backers 0" below "Backed by validator 7" | The plot counts reports, and a backer who only voted has none yet | The page says how many backers have sent one | None |
+| "Backers 0" below "Backed by validator 7" | The plot counts reports, and a backer who only voted has none yet | The page says how many backers have sent one | `dispute`, added later and not run without the fix |
 
 **Cost.** With 1,024 shards, `/shards` has that many rows in each refresh.
 
