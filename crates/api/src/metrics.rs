@@ -146,7 +146,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_finality_lag_seconds", "Time since a height became final here, or since the start.", Some(status.final_age_ms.unwrap_or(process.uptime_ms) as f64 / 1e3)),
         ("lattice_voting", "1 while the node votes.", whole(status.is_voting().into())),
         ("lattice_waiting_for_quorum", "1 while too few validators have answered since the start.", whole(matches!(status.wait, Some(Wait::Quorum { .. })).into())),
-        ("lattice_waiting_for_history", "1 while no peer gives the history that a quorum certified, or too few are intact.", whole(matches!(status.wait, Some(Wait::History { .. } | Wait::Intact { .. })).into())),
+        ("lattice_waiting_for_history", "1 while no peer gives the history that a quorum certified, too few are intact, or the genesis file is out of date.", whole(matches!(status.wait, Some(Wait::History { .. } | Wait::Intact { .. } | Wait::Genesis)).into())),
         ("lattice_view", "The current consensus view.", whole(node.view)),
         ("lattice_terms_abandoned_total", "Terms that ended for a dead or slow leader.", whole(node.terms_abandoned)),
         ("lattice_syncs_total", "Syncs of the journal.", whole(node.syncs)),

@@ -15,6 +15,7 @@ mod letter;
 mod locks;
 mod parts;
 mod released;
+mod successors;
 mod testimony;
 
 pub use census::{Census, CensusAnswer, Stance};
@@ -33,6 +34,7 @@ use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post};
 use locks::Locks;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use std::{collections::BTreeMap, net::SocketAddr};
+use successors::Successors;
 use tokio::time::Instant;
 
 pub struct Courier {
@@ -46,6 +48,7 @@ pub struct Courier {
     ahead: BTreeMap<ValidatorId, Sender>,
     gossip: Gossip,
     locks: Locks,
+    successors: Successors,
     budget: Budget,
 }
 
@@ -57,9 +60,9 @@ impl Courier {
         now: Instant,
     ) -> Self {
         let (mut rng, intake) = (StdRng::from_seed(seed), Intake::new(succession));
-        let (calls, ahead, gossip, locks) = <_>::default();
+        let (calls, ahead, gossip, locks, successors) = <_>::default();
         let (salt, budget) = (rng.random(), Budget::new(now));
-        Self { me, salt, rng, intake, calls, ahead, gossip, locks, budget }
+        Self { me, salt, rng, intake, calls, ahead, gossip, locks, successors, budget }
     }
 
     pub fn is_letter(datagram: &[u8]) -> bool {
@@ -151,6 +154,7 @@ impl Courier {
             }
             Content::Lock(lock) => self.take_lock((sender, era), *lock, now, socket),
             Content::LockWanted if sender.is_proven => self.send_lock(sender, socket),
+            Content::Continued(shown) => self.take_continuation(sender, &shown, now),
             Content::Parts { .. } | Content::LockWanted => {}
             Content::Word(word) => {
                 // A leaver that had to be sought out knows no address at which its calls are heard.

@@ -28,6 +28,8 @@ pub enum Wait {
     Handovers { known: u64, reached: u64 },
     /// Two-thirds have restarted together. The node works, but holds finality back for so long.
     Hold { seconds_left: u64 },
+    /// A quorum has given up the history in the node's genesis file, and has gone on under a new one.
+    Genesis,
 }
 
 impl Wait {
@@ -83,6 +85,11 @@ impl fmt::Display for Wait {
                 "holding finality back for {seconds_left} s more, since two-thirds of the \
                  validators have just started and one that is late may know better. Blocks are being \
                  checked meanwhile, and there is nothing to do"
+            ),
+            Self::Genesis => write!(
+                f,
+                "the network has been continued under a new genesis file, so this node takes no \
+                 part. Get that file from another operator, and start the node with it"
             ),
             Self::Key { era } => write!(
                 f,

@@ -52,6 +52,30 @@ pub struct Notarized {
     pub certificate: Certificate,
 }
 
+/// All that an anchor adds to the id before it, but for the ends of its eras. A node of that history has
+/// those itself, and they would not fit a datagram.
+#[derive(Serialize, Deserialize)]
+pub struct Descent {
+    finalized: Digest,
+    notarized: Digest,
+    salt: HexBytes<32>,
+    eras: usize,
+    forked: bool,
+    kept_roots: Vec<Digest>,
+}
+
+impl Descent {
+    /// `None` if `era_ends` are too few.
+    pub fn id_after(&self, previous: &Digest, era_ends: &[Digest]) -> Option<Digest> {
+        let parts = [previous, &self.finalized, &self.notarized, &self.salt];
+        let parts = parts.into_iter().chain(era_ends.get(..self.eras)?);
+        let parts = Vec::from_iter(parts.flat_map(|it| it.0));
+        let forked: &[u8] = if self.forked { b"forked" } else { b"" };
+        let kept = Vec::from_iter(self.kept_roots.iter().flat_map(|it| it.0));
+        Some(Digest::of(&[b"lattice-history", &parts, forked, &kept]))
+    }
+}
+
 impl Anchor {
     /// At the header that `finality` proves, with nothing else to say.
     pub fn at(Finality { header, parent_view, certificate }: Finality, salt: [u8; 32]) -> Self {
@@ -89,15 +113,21 @@ impl Anchor {
 
     /// The id of the history that goes on from here.
     pub fn id_after(&self, previous: &Digest) -> Digest {
-        let finalized = digest(&self.header, [self.view, self.parent_view], &self.certificate);
+        self.descent().id_after(previous, &self.era_ends).expect("it has its own eras' ends")
+    }
+
+    pub fn descent(&self) -> Descent {
         let notarized = self.notarized.as_ref().map_or_else(Digest::default, |it| {
             digest(&it.header, [it.view, it.parent_view], &it.certificate)
         });
-        let parts =
-            [previous, &finalized, &notarized, &self.salt].into_iter().chain(&self.era_ends);
-        let forked: &[u8] = if self.forked { b"forked" } else { b"" };
-        let kept = Vec::from_iter(self.kept_roots.iter().flat_map(|it| it.0));
-        Digest::of(&[b"lattice-history", &Vec::from_iter(parts.flat_map(|it| it.0)), forked, &kept])
+        Descent {
+            finalized: digest(&self.header, [self.view, self.parent_view], &self.certificate),
+            notarized,
+            salt: self.salt,
+            eras: self.era_ends.len(),
+            forked: self.forked,
+            kept_roots: self.kept_roots.clone(),
+        }
     }
 
     /// Whether an earlier header with this root may be of the other side of a fork.
@@ -121,7 +151,7 @@ impl Anchor {
         self.notarized.as_ref().map_or(&self.header, |it| &it.header)
     }
 
-    pub(crate) fn last_view(&self) -> u64 {
+    pub fn last_view(&self) -> u64 {
         self.notarized.as_ref().map_or(self.view, |it| it.view)
     }
 }

@@ -28,7 +28,7 @@ mod verdict;
 mod versioned;
 mod work;
 
-pub use anchor::{Anchor, Notarized};
+pub use anchor::{Anchor, Descent, Notarized};
 pub use beacon::Beacon;
 pub use bls::{BlsSignature, Certificate, Signers, VoteSignature};
 pub use change::{Change, ChangeError, MAX_MOTION_CHANGES, Motion};

@@ -122,6 +122,9 @@ impl Survey {
             Some(match life {
                 Life::Growing => format!("{node} still makes heights final: its network is alive"),
                 Life::Holding => format!("{node} is in the hold, and goes on by itself after that"),
+                _ if status.wait == Some(Wait::Genesis) => {
+                    format!("{node} knows that the network has gone on under a later genesis file")
+                }
                 _ if status.height > height => holding.to_string(),
                 _ if reached > era => format!("{node} has reached era {reached}"),
                 Life::Unsettled => format!("{node} is still learning from its peers"),
@@ -139,8 +142,9 @@ impl Survey {
                 "its own node is not among those that answered: start it, and name it".into(),
             );
         }
-        let takes_part =
-            |it: &&Status| !matches!(it.wait, Some(Wait::Key { .. } | Wait::Handovers { .. }));
+        let takes_part = |it: &&Status| {
+            !matches!(it.wait, Some(Wait::Key { .. } | Wait::Handovers { .. } | Wait::Genesis))
+        };
         let up = self.validators().map(|(_, status)| status).filter(takes_part);
         let up = BTreeSet::from_iter(up.map(|it| it.validator)).len() as u64;
         own.find_map(|(node, status)| {
@@ -154,7 +158,9 @@ impl Survey {
                     ));
                 }
                 // Such a node has heard a quorum, or is among the other doubts.
-                Wait::History { .. } | Wait::Handovers { .. } | Wait::Hold { .. } => return None,
+                Wait::History { .. } | Wait::Handovers { .. } | Wait::Hold { .. } | Wait::Genesis => {
+                    return None;
+                }
             };
             (heard < up).then(|| {
                 format!(

@@ -9,7 +9,7 @@ use super::{
     letter::{Call, Content, Letter, Post, Sender},
 };
 use crate::node::finalization_of;
-use lattice_link::Socket;
+use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Anchor, Certificate, Header, VoteKind, era_of};
 use std::net::SocketAddr;
@@ -19,12 +19,15 @@ use tokio::time::Instant;
 const LATER_ERA: u64 = u64::MAX;
 
 impl Courier {
-    /// Those of each earlier history in each release that has a hold, with the anchor that ended it.
-    fn ancestral_posts(&self) -> impl Iterator<Item = (Post<'_>, &Anchor)> {
+    /// Those of each earlier history in each release that has a hold, with the place of the anchor that
+    /// ended it.
+    fn ancestral_posts(&self) -> impl Iterator<Item = (Post<'_>, usize)> {
         let genesis = self.succession().first();
-        genesis.histories().iter().zip(&genesis.genesis().anchors).flat_map(|(history, anchor)| {
-            [self.post(), self.released_post()].map(|post| (Post { history, ..post }, anchor))
-        })
+        genesis.histories().iter().zip(0..genesis.genesis().anchors.len()).flat_map(
+            |(history, at)| {
+                [self.post(), self.released_post()].map(|post| (Post { history, ..post }, at))
+            },
+        )
     }
 
     /// It may not know where this node is now.
@@ -48,18 +51,20 @@ impl Courier {
         let open = |(nth, (post, _)): (_, (Post, _))| Some((nth, post.open(datagram, source)?.0));
         let (nth, caller) = self.ancestral_posts().enumerate().find_map(open)?;
         if caller.is_proven {
-            self.budget.allows(caller.peer, now).then(|| self.budget.spend(caller.peer, 2))?;
+            self.budget.allows(caller.peer, now).then(|| self.budget.spend(caller.peer, 3))?;
         }
         let (post, anchor) = self.ancestral_posts().nth(nth)?;
         if !caller.is_proven {
             invite(&post, caller, socket);
             return Some(());
         }
-        for lock in self.kept_of_era(anchor, era) {
+        for lock in self.kept_of_era(&self.succession().first().genesis().anchors[anchor], era) {
             let letter = post.write(caller, era, Content::Lock(Box::new(lock.into())));
             post.deliver(caller.peer, &letter, socket);
         }
-        Some(())
+        let shown = self.continuation_after(anchor).filter(|_| post.version == MESSAGES_VERSION)?;
+        let letter = post.write(caller, era, Content::Continued(Box::new(shown)));
+        (letter.len() <= DATAGRAM_BYTES).then(|| post.deliver(caller.peer, &letter, socket))
     }
 
     /// The last certificates of `era` that the anchor keeps.
@@ -68,8 +73,7 @@ impl Courier {
             let ending = self.succession().handovers(era..era + 1).flatten();
             return ending.map(|it| finalization_of(&it)).collect();
         }
-        let Anchor { header, view, parent_view, certificate, notarized, .. } = anchor;
-        let finalized = certified(VoteKind::Finalize, header, [*view, *parent_view], certificate);
+        let (Anchor { header, notarized, .. }, finalized) = (anchor, finalization_at(anchor));
         let notarized =
             notarized.iter().filter(|it| it.header.verdict_count > header.verdict_count);
         // It comes last, since it fails its check if it was only a draft.
@@ -86,6 +90,11 @@ impl Courier {
 
 fn invite(post: &Post, to: Sender, socket: &mut dyn Socket) {
     post.deliver(to.peer, &post.write(to, LATER_ERA, Content::Call(Call::default())), socket);
+}
+
+pub(super) fn finalization_at(anchor: &Anchor) -> CertifiedBallot {
+    let Anchor { header, view, parent_view, certificate, .. } = anchor;
+    certified(VoteKind::Finalize, header, [*view, *parent_view], certificate)
 }
 
 fn certified(

@@ -4,7 +4,7 @@
 //! *token*, which it sends to one place only, and which seals the other's next letter. Until a sender
 //! has shown one, it gets no work done, and one answer of no more bytes than it sent.
 
-use super::{locks::ShownLock, parts::Part};
+use super::{locks::ShownLock, parts::Part, successors::Continuation};
 use crate::{leavers::Word, peer::Peer};
 use lattice_link::Socket;
 use lattice_protocol::{Digest, ValidatorId};
@@ -63,6 +63,8 @@ pub enum Content {
     /// "Send it again, with this token."
     LockWanted,
     Word(Word),
+    /// To a node whose history was given up, under that history's id.
+    Continued(Box<Continuation>),
 }
 
 /// If the recipient knows a later era, it asks for the next handover from this part on.

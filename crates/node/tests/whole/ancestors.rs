@@ -1,17 +1,23 @@
 //! Three of four go back to snapshots from before the network was continued.
 
 use crate::cluster::{Cluster, pass};
-use lattice_node::{anchor_in, begin_log};
+use lattice_node::{Wait, anchor_in, begin_log};
 use lattice_protocol::{Anchor, Change, Committee, ValidatorId};
+use lattice_store::{MemoryDisk, MemorySigningDisk};
+use std::{ops::Range, sync::Arc};
 
 const WITNESS: usize = 3;
 
 /// All have stopped. Only the `source` of the anchor keeps its folder.
 pub fn continue_from(cluster: &mut Cluster, source: usize, anchor: Anchor) {
+    begin_after(cluster, anchor, source, 0..4);
+}
+
+fn begin_after(cluster: &mut Cluster, anchor: Anchor, source: usize, nodes: Range<usize>) {
     let mut genesis = cluster.committee.genesis().clone();
     genesis.anchors.push(anchor);
     cluster.committee = Committee::new(genesis).unwrap().into();
-    for node in 0..4 {
+    for node in nodes {
         let (machine, history) = (&mut cluster.machines[node], cluster.committee.history());
         machine.signing = <_>::default();
         begin_log(machine.signing.clone(), history, node as ValidatorId).unwrap();
@@ -47,9 +53,7 @@ async fn do_they_go_on(seconds: u64, anchors: u8, moves: Move) -> bool {
 }
 
 async fn go_on_from(mut cluster: Cluster, seconds: u64, anchors: u8, moves: Move) -> bool {
-    let first = cluster.committee.clone();
-    let snapshots = cluster.machines[..3].iter().map(|it| (it.disk.copy(), it.signing.copy()));
-    let snapshots = Vec::from_iter(snapshots);
+    let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
     if seconds > 0 {
         cluster.submit_round();
         pass(seconds).await;
@@ -69,8 +73,20 @@ async fn go_on_from(mut cluster: Cluster, seconds: u64, anchors: u8, moves: Move
         move_the_witness(&mut cluster).await;
     }
     assert!((0..4).all(|node| cluster.node(node).is_ready()));
-    cluster.committee = first;
     (0..3).for_each(|node| cluster.kill(node));
+    do_they_go_on_with(&mut cluster, first, snapshots).await
+}
+
+fn snapshots_of(cluster: &Cluster) -> Vec<(MemoryDisk, MemorySigningDisk)> {
+    cluster.machines[..3].iter().map(|it| (it.disk.copy(), it.signing.copy())).collect()
+}
+
+async fn do_they_go_on_with(
+    cluster: &mut Cluster,
+    genesis: Arc<Committee>,
+    snapshots: Vec<(MemoryDisk, MemorySigningDisk)>,
+) -> bool {
+    cluster.committee = genesis;
     for (node, (disk, signing)) in snapshots.into_iter().enumerate() {
         let machine = &mut cluster.machines[node];
         (machine.disk, machine.signing) = (disk.into(), signing.into());
@@ -90,22 +106,83 @@ async fn a_witness_in_a_continued_history_stops_them() {
     }
 }
 
-/// They have forgotten nothing of their own history, and can read nothing of the new one.
+/// They have forgotten nothing of their own history.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the given-up history goes on")]
-async fn known_issue_so_it_does_if_their_snapshots_reach_the_anchor() {
-    assert!(!do_they_go_on(0, 1, Move::Never).await, "the given-up history goes on");
+async fn so_it_does_if_their_snapshots_reach_the_anchor() {
+    for moves in [Move::Never, Move::AfterIt] {
+        for anchors in 1..=3 {
+            assert!(!do_they_go_on(0, anchors, moves).await, "{anchors} anchors, {moves:?}");
+        }
+    }
 }
 
-/// The draft has a verdict that the anchor keeps and the snapshots lack.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the given-up history goes on")]
-async fn known_issue_so_it_does_if_the_anchor_ends_in_a_draft() {
+async fn so_it_does_if_the_anchor_names_the_ends_of_eras() {
+    let mut cluster = Cluster::started(1);
+    move_the_witness(&mut cluster).await;
+    cluster.produce(1).await;
+    assert!(!go_on_from(cluster, 0, 1, Move::Never).await);
+}
+
+async fn in_a_hold() -> Cluster {
     let mut cluster = Cluster::started(1);
     cluster.produce(1).await;
     (0..4).for_each(|node| cluster.kill(node));
     (0..4).for_each(|node| cluster.start(node, None));
     pass(5).await;
     assert!(!cluster.node(WITNESS).is_ready(), "there is no hold");
-    assert!(!go_on_from(cluster, 15, 1, Move::Never).await, "the given-up history goes on");
+    cluster
+}
+
+/// The draft has a verdict that the anchor keeps and the snapshots lack.
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_the_anchor_ends_in_a_draft() {
+    assert!(!go_on_from(in_a_hold().await, 15, 1, Move::Never).await);
+}
+
+/// Only the witness gets the new file, and the others come back on snapshots that are `seconds` older.
+async fn do_they_go_on_before_it_has_begun(mut cluster: Cluster, seconds: u64) -> bool {
+    let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
+    if seconds > 0 {
+        cluster.submit_round();
+        pass(seconds).await;
+    }
+    (0..4).for_each(|node| cluster.kill(node));
+    let folder = cluster.machines[WITNESS].disk.clone();
+    let anchor = anchor_in(&first, folder, [0; 32]).unwrap().unwrap();
+    begin_after(&mut cluster, anchor, WITNESS, WITNESS..4);
+    pass(5).await;
+    do_they_go_on_with(&mut cluster, first, snapshots).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_that_draft_before_the_new_history_has_begun() {
+    assert!(!do_they_go_on_before_it_has_begun(in_a_hold().await, 15).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_file_under_which_no_quorum_has_voted_stops_no_one_who_is_intact() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    assert!(do_they_go_on_before_it_has_begun(cluster, 0).await);
+}
+
+/// They had seemed lost, and the new history runs on other machines with their keys.
+#[tokio::test(start_paused = true)]
+async fn so_does_a_witness_whose_log_goes_on() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
+    (0..4).for_each(|node| cluster.kill(node));
+    let folder = cluster.machines[WITNESS].disk.clone();
+    continue_from(&mut cluster, WITNESS, anchor_in(&first, folder, [0; 32]).unwrap().unwrap());
+    pass(45).await;
+    cluster.kill(0);
+    cluster.committee = first;
+    let (disk, signing) = snapshots.into_iter().next().unwrap();
+    (cluster.machines[0].disk, cluster.machines[0].signing) = (disk.into(), signing.into());
+    cluster.start(0, None);
+    pass(10).await;
+    assert_eq!(cluster.node(0).wait(), Some(Wait::Genesis));
+    assert!((1..4).all(|node| cluster.node(node).is_ready()));
 }
