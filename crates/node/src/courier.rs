@@ -33,7 +33,7 @@ use lattice_store::{StoreError, StoredSuccession};
 use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post};
 use locks::Locks;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, sync::OnceLock};
 use successors::Successors;
 use tokio::time::Instant;
 
@@ -49,6 +49,8 @@ pub struct Courier {
     gossip: Gossip,
     locks: Locks,
     successors: Successors,
+    /// Whether the genesis file's last anchor does.
+    ends_in_a_draft: OnceLock<bool>,
     budget: Budget,
 }
 
@@ -60,9 +62,21 @@ impl Courier {
         now: Instant,
     ) -> Self {
         let (mut rng, intake) = (StdRng::from_seed(seed), Intake::new(succession));
-        let (calls, ahead, gossip, locks, successors) = <_>::default();
+        let (calls, ahead, gossip, locks, successors, ends_in_a_draft) = <_>::default();
         let (salt, budget) = (rng.random(), Budget::new(now));
-        Self { me, salt, rng, intake, calls, ahead, gossip, locks, successors, budget }
+        Self {
+            me,
+            salt,
+            rng,
+            intake,
+            calls,
+            ahead,
+            gossip,
+            locks,
+            successors,
+            ends_in_a_draft,
+            budget,
+        }
     }
 
     pub fn is_letter(datagram: &[u8]) -> bool {

@@ -11,7 +11,7 @@ use super::{
 use crate::node::finalization_of;
 use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
-use lattice_protocol::{Anchor, Certificate, Header, VoteKind, era_of};
+use lattice_protocol::{Anchor, Certificate, Header, Notarized, VoteKind, era_of};
 use std::net::SocketAddr;
 use tokio::time::Instant;
 
@@ -76,16 +76,34 @@ impl Courier {
         let (Anchor { header, notarized, .. }, finalized) = (anchor, finalization_at(anchor));
         let notarized =
             notarized.iter().filter(|it| it.header.verdict_count > header.verdict_count);
-        // It comes last, since it fails its check if it was only a draft.
-        let notarized = notarized.map(|it| {
-            certified(VoteKind::Notarize, &it.header, [it.view, it.parent_view], &it.certificate)
-        });
+        // It comes last, since it fails its check if its kind is not known.
+        let is_last = self.succession().first().genesis().anchors.last() == Some(anchor);
+        let kind =
+            if is_last && self.ends_in_a_draft() { VoteKind::Draft } else { VoteKind::Notarize };
+        let notarized = notarized.map(|it| certified_as(kind, it));
         [finalized]
             .into_iter()
             .chain(notarized)
             .filter(|it| era_of(it.ballot.view) == era)
             .collect()
     }
+
+    /// An anchor does not say so. Its keys are the present ones until the new history has begun, and from
+    /// then on that is proof enough.
+    fn ends_in_a_draft(&self) -> bool {
+        let (genesis, committee) = (self.succession().first(), self.succession().current());
+        *self.ends_in_a_draft.get_or_init(|| {
+            let last = genesis.genesis().anchors.last().and_then(|it| it.notarized.as_ref());
+            let draft = last.map(|it| certified_as(VoteKind::Draft, it));
+            draft.zip(genesis.histories().iter().nth_back(1)).is_some_and(|(it, history)| {
+                committee.verify_certificate(&it.ballot.message(history), &it.certificate)
+            })
+        })
+    }
+}
+
+fn certified_as(kind: VoteKind, it: &Notarized) -> CertifiedBallot {
+    certified(kind, &it.header, [it.view, it.parent_view], &it.certificate)
 }
 
 fn invite(post: &Post, to: Sender, socket: &mut dyn Socket) {
