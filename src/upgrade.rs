@@ -99,7 +99,8 @@ enum Occasion {
     Start,
     Switch,
     Standstill,
-    /// Its child has seen a quorum sign under this release, and has fallen silent for good.
+    /// A quorum has signed under this release. Its child has seen that and has fallen silent for good, or
+    /// cannot read it.
     Outdated,
 }
 
@@ -266,6 +267,7 @@ impl<'a> Upgrade<'a> {
         // A child would refuse this release's record, or save it without its drafts.
         let has_previous = self.config.previous.is_some()
             && occasion != Occasion::Outdated
+            && !call.census.has_heard_new_draft()
             && !call.census.is_upgraded_without_folder();
         (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
     }

@@ -198,6 +198,9 @@ impl Upgrade<'_> {
             if self.standing_switch() > self.mustered.get() {
                 return Ok(Some(Occasion::Switch));
             }
+            if call.census.has_heard_new_draft() {
+                return Ok(Some(Occasion::Outdated));
+            }
             has_found_stranger |= tally.for_this() > 0;
             if call.lasted >= ANSWERED_WITHIN {
                 let seats = call.committee().seats();

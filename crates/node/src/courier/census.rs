@@ -61,8 +61,10 @@ impl Census {
         handovers: Arc<dyn Disk>,
         seed: [u8; 32],
     ) -> Result<Self, NodeError> {
-        let courier =
+        let mut courier =
             Courier::new(None, stored_succession(genesis, handovers)?, seed, Instant::now());
+        // A child hears other testimony itself, but cannot read these.
+        courier.heed_drafts();
         Ok(Self {
             courier,
             voted: None,
@@ -102,6 +104,12 @@ impl Census {
     fn has_heard(&self, is_such: impl Fn(&CertifiedBallot) -> bool) -> bool {
         let ending = self.succession().last().map(finalization_of);
         self.courier.heard().chain(&ending).any(is_such)
+    }
+
+    /// Whether it has been shown a quorum's draft under this release. No node of the previous one can
+    /// read that, so none would stop for it.
+    pub fn has_heard_new_draft(&self) -> bool {
+        self.has_heard_new_draft
     }
 
     /// Whether a quorum has signed under this release since the node's files were written.
@@ -159,6 +167,10 @@ impl Census {
         if answer.stance == Stance::Previous {
             let to = Sender { peer: Peer::At(source), ..sender };
             self.courier.send_released_locks(to, answer.era, socket);
+        } else if answer.stance != Stance::Either && !self.courier.heeds_locks() {
+            // A witness calls only the node's own port, which a child has.
+            let to = Sender { peer: answer.seat.into(), ..sender };
+            self.courier.post().send(to, Content::LockWanted, socket);
         }
         Some(answer)
     }

@@ -552,11 +552,7 @@ fn census() -> Census {
 }
 
 /// Seat 1's `census` gets what the `witness` has `said`, and they talk on until both are silent.
-fn learns_of_the_upgrade(
-    mut census: Census,
-    mut witness: Machine,
-    mut said: Vec<Datagram>,
-) -> bool {
+fn after_talk(mut census: Census, mut witness: Machine, mut said: Vec<Datagram>) -> Census {
     let own = CensusAnswer { seat: 1, stance: Stance::Either, era: 0 };
     while let Some((_, datagram)) = said.pop() {
         let mut sent = Sent::default();
@@ -565,7 +561,7 @@ fn learns_of_the_upgrade(
             said.extend(witness.answers(&answer, home(1), Instant::now()));
         }
     }
-    census.shows_a_missed_upgrade()
+    census
 }
 
 #[test]
@@ -576,17 +572,24 @@ fn a_true_draft_of_this_release_shows_a_missed_upgrade() {
     {
         let mut witness = witness_of_a_draft(protocol, votes);
         let call = witness.call(1, Instant::now());
-        assert_eq!(learns_of_the_upgrade(census(), witness, call), shows, "{protocol} {votes:?}");
+        let is_shown = after_talk(census(), witness, call).shows_a_missed_upgrade();
+        assert_eq!(is_shown, shows, "{protocol} {votes:?}");
     }
 }
 
 /// The child has the port that the witness calls, and 0.5.0 cannot read a draft. Its parent only asks.
 #[test]
-#[should_panic(expected = "the draft is not shown")]
-fn known_issue_a_draft_reaches_a_node_whose_child_runs() {
-    let (census, mut witness) = (census(), witness_of_a_draft(PROTOCOL_VERSION, VOTES));
-    let answers =
-        census.questions(3).map(|it| witness.answers(&it, home(1), Instant::now())).concat();
-    assert!(!answers.is_empty());
-    assert!(learns_of_the_upgrade(census, witness, answers), "the draft is not shown");
+fn so_it_does_to_a_node_whose_child_runs() {
+    let (new, forged) = (PROTOCOL_VERSION, [(0, 3), (2, 3), (3, 3)]);
+    for (protocol, votes, shows) in
+        [(new, VOTES, true), (new - 1, VOTES, false), (new, forged, false)]
+    {
+        let genesis = Committee::clone(&COMMITTEE).into();
+        let census = Census::new(&genesis, Arc::new(MemoryDisk::new()), [7; 32]).unwrap();
+        let mut witness = witness_of_a_draft(protocol, votes);
+        let answers =
+            census.questions(3).map(|it| witness.answers(&it, home(1), Instant::now())).concat();
+        let is_shown = after_talk(census, witness, answers).has_heard_new_draft();
+        assert_eq!(is_shown, shows, "{protocol} {votes:?}");
+    }
 }
