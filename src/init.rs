@@ -4,7 +4,7 @@ use crate::{
 };
 use anyhow::{anyhow, ensure};
 use lattice_node::{Begun, NodeError, check_history, has_begun_in, init_record};
-use lattice_store::{FolderDisk, Known, NO_SEAT, Owner, label_folder};
+use lattice_store::{Archive, FolderDisk, Known, NO_SEAT, Owner, label_folder};
 use std::{
     io::{self, Write},
     process::ExitCode,
@@ -59,13 +59,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         ),
         other => other.into(),
     })?;
-    ensure!(!has_begun_in(folder, &genesis)?, refusal(Begun::Stored));
+    ensure!(!has_begun_in(folder.clone(), &genesis)?, refusal(Begun::Stored));
+    // Its journal has lost these, and the node would take the new history's for a fork.
+    let anchor = genesis.genesis().anchors.last();
+    let passed = anchor.filter(|it| Archive::verdicts_after(folder, it.last_header()) > 0);
+    ensure!(
+        passed.is_none_or(|it| ownership.validator.is_some_and(|own| it.is_made_from(own))),
+        "the data folder holds verdicts that the genesis file gives up. To set them aside, run \
+         `lattice reset` with `--forget-history`, and then this command again"
+    );
 
     lending::for_the_node((&config.data, &path), || {
-        let _held = FolderDisk::open(&config.data)?;
+        let held = Arc::new(FolderDisk::open(&config.data)?);
         let record = Arc::new(signing_record::open_for_command(&config, &path)?);
         signing_record::leave_earlier_history(&record, &genesis)?;
         init_record(record, &genesis, seat.unwrap_or(NO_SEAT))?.map_err(refusal)?;
+        // Only now is it known that they are not the new history's. A reset would take its only ledger.
+        passed.map_or(Ok(()), |it| Archive::cut_back(held.clone(), it.last_header()))?;
         Ok(owner.map_or(Ok(()), |_| label_folder(&config.data, owner))?)
     })?;
     let (who, flags) = match seat {

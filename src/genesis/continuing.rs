@@ -7,7 +7,7 @@ use crate::{files, output::Output, remote::NodeUrl};
 use anyhow::{Context, ensure};
 use lattice_node::{Node, anchor_in};
 use lattice_protocol::{Anchor, Committee, Digest, Genesis, ValidatorId, era_of};
-use lattice_store::{FolderView, Known, NO_SEAT};
+use lattice_store::{Archive, FolderView, Known, NO_SEAT};
 use serde::Serialize;
 use std::{
     fmt,
@@ -94,6 +94,10 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
     }));
     doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
         format!("it knows of a batch in view {view} that it lacks, and that may have been served")
+    }));
+    let later_verdicts = Archive::verdicts_after(folder.clone(), last);
+    doubts.extend((later_verdicts > 0).then(|| {
+        format!("it has served {later_verdicts} later verdicts, which its journal has lost")
     }));
     doubts.extend((missing_verdicts > 0).then(|| {
         format!(

@@ -355,8 +355,7 @@ async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it takes the new history for a fork")]
-async fn known_issue_a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() {
+async fn a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     homes.shell("mkdir short; cp 0/data/journal-? short");
@@ -364,7 +363,8 @@ async fn known_issue_a_survivor_whose_archive_is_past_its_journal_follows_the_ne
     await_a_flush(&homes, 0).await;
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("cp short/* 0/data; rm -r [123]/data [123]/*.signed*");
-    homes.folder.run("genesis --continue genesis.json --data 0/data --accept-loss --out next", 0);
+    let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next";
+    homes.folder.says(forced, 0, "later verdicts, which its journal has lost");
     homes.shell("mv next genesis.json");
     (0..4).for_each(|node| homes.init(node));
     start(&mut homes, 0..4).await;
@@ -379,4 +379,5 @@ async fn known_issue_a_survivor_whose_archive_is_past_its_journal_follows_the_ne
         })
         .await;
     assert!(!has_forked(&homes.client(0)).await.unwrap(), "it takes the new history for a fork");
+    homes.serve(3).await;
 }

@@ -1,8 +1,10 @@
 //! Every verdict, with the Merkle tree that proves it. The newest are in memory until a flush;
 //! the journal is what makes those durable.
 
+mod cutting;
 mod damage;
 mod flushed;
+mod foreign;
 mod holes;
 mod index;
 mod packing;

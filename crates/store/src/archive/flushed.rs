@@ -6,7 +6,7 @@ use super::{
     index::{Checkpoint, Index},
     packing::{pack, unpack},
     receipts::Receipt,
-    tree::{Listing, ShardSlot, Tree, last_leaf, root_mark},
+    tree::{Listing, ShardSlot, Tree, last_leaf},
     verdicts::{Verdicts, next_page},
 };
 use crate::{Disk, StoreError};
@@ -62,6 +62,8 @@ pub struct Flushed {
     pub(super) beyond_rebuilding: Mutex<Range<u64>>,
     /// Runs of verdicts that were put back in their places since the opening.
     pub(super) mended: Mutex<Vec<Range<u64>>>,
+    /// The journal has vouched for the hashes of this many first listings.
+    pub(super) confirmed: Mutex<u64>,
     /// The folder was written before there was a tree file.
     pub(super) is_new_to_tree: bool,
 }
@@ -86,7 +88,7 @@ impl Flushed {
             checkpoint.end = checkpoint.end.max(verdicts.len()?);
         }
         let (index, checkpoint) = (RwLock::new(index), Mutex::new(checkpoint));
-        let (beyond_rebuilding, mended) = <_>::default();
+        let (beyond_rebuilding, mended, confirmed) = <_>::default();
         Ok(Self {
             verdicts,
             tree,
@@ -95,6 +97,7 @@ impl Flushed {
             damage,
             beyond_rebuilding,
             mended,
+            confirmed,
             is_new_to_tree,
         })
     }
@@ -199,26 +202,6 @@ impl Flushed {
         Ok(())
     }
 
-    /// One from a backup of another history has sound checksums, and would deny verdicts. It is dropped
-    /// only where the tree and the journal agree against it.
-    pub(super) fn drop_foreign_index(&self, promised: &Frontier) -> Result<(), StoreError> {
-        let contradicts_tree = |frontier: &Frontier| {
-            let mut covered = frontier.subtrees().filter(|it| last_leaf(it.0) < promised.size());
-            covered.any(|(subtree, hash)| {
-                let listing = self.tree.listing(last_leaf(subtree));
-                listing.is_some_and(|it| it.hashes[usize::from(subtree.level)] != hash)
-            })
-        };
-        let last = promised.size().checked_sub(1).and_then(|last| self.tree.listing(last));
-        let is_tree_proved =
-            last.is_some_and(|it| it.root == root_mark(promised)) && !contradicts_tree(promised);
-        if is_tree_proved && contradicts_tree(&self.frontier()) {
-            self.damage.note(Part::Index);
-            self.replace_index(checkpoint_of(&self.tree, &self.verdicts)?)?;
-        }
-        Ok(())
-    }
-
     pub(super) fn listing(&self, sequence: u64) -> Result<Listing, StoreError> {
         if self.is_missing(sequence) {
             return Err(StoreError::Missing);
@@ -315,7 +298,7 @@ impl Flushed {
 
 /// Stands in for a lost checkpoint. If the tree is damaged too, the journal has the last word. What
 /// were holes count as damage from here on.
-fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreError> {
+pub(super) fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreError> {
     let Some(last) = tree.last()? else { return Ok(Checkpoint::default()) };
     let stored = |subtree: Subtree| {
         let listing = tree.listing(last_leaf(subtree)).ok_or(())?;

@@ -27,7 +27,7 @@ pub struct Lack {
 
 impl Flushed {
     pub fn resume(&self, promised: &Frontier) -> Result<(), StoreError> {
-        self.drop_foreign_index(promised)?;
+        self.drop_foreign_files(promised)?;
         let found = self.checkpoint.lock().clone();
         let unlisted = found.frontier.size()..promised.size();
         if !unlisted.is_empty() {
@@ -199,6 +199,7 @@ impl Flushed {
     }
 
     pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
+        self.drop_foreign_listings(&tree)?;
         let (start, checkpoint) = (tree.size(), self.checkpoint.lock().clone());
         let (len, mut end) = (self.searchable()?, checkpoint.end);
         let (mut after, mut rows, mut has_mended) = (self.end_before(start), Vec::new(), false);

@@ -12,6 +12,8 @@ const FILE: DataFile = DataFile::Tree;
 /// All of a listing but its hashes.
 const FIXED_BYTES: u64 = 30;
 const HASH_BYTES: u64 = 32;
+/// In one write.
+const ERASED_BYTES: u64 = 1 << 20;
 
 pub type ShardSlot = (u16, u32);
 pub type RootMark = [u8; 8];
@@ -115,6 +117,16 @@ impl Tree {
         let mut bytes = Vec::new();
         listings.iter().for_each(|listing| listing.encode(&mut bytes));
         self.0.write_at(FILE, offset(first.sequence), &bytes).map_err(StoreError::io(FILE))
+    }
+
+    /// Durably, so that they count as damaged.
+    pub fn erase(&self, sequences: Range<u64>) -> Result<(), StoreError> {
+        let bytes = offset(sequences.start)..offset(sequences.end);
+        for start in bytes.clone().step_by(ERASED_BYTES as usize) {
+            let zeros = vec![0; ERASED_BYTES.min(bytes.end - start) as usize];
+            self.0.write_at(FILE, start, &zeros).map_err(StoreError::io(FILE))?;
+        }
+        self.sync()
     }
 
     /// Drops listings from `count` on, which a torn flush left.

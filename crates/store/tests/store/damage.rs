@@ -5,12 +5,13 @@ use crate::{
     archive::{assert_serves, frontier},
     open, refusal, verdict, verdicts,
 };
-use lattice_protocol::{Verdict, merkle::Frontier};
+use lattice_protocol::{Header, Verdict, merkle::Frontier};
 use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
     io,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -370,12 +371,24 @@ fn an_unreadable_sector_of_a_journal_is_damage_and_is_written_over() {
     }
 }
 
-/// With `files` from a history of `len` verdicts, which shares only the first 20.
-fn with_files_of_another_history(files: &[DataFile], len: u64) -> Arc<MemoryDisk> {
+fn on_other_blocks(at: u64) -> Verdict {
+    Verdict { slot: 1000 + at as u32, ..verdict(at) }
+}
+
+fn on_the_same_blocks(at: u64) -> Verdict {
+    Verdict { closed_us: verdict(at).closed_us + 1, ..verdict(at) }
+}
+
+/// With `files` from a history that has the `given_up` verdicts, after the same first ones.
+fn with_files_of(
+    files: &[DataFile],
+    given_up: Range<u64>,
+    rival: fn(u64) -> Verdict,
+) -> Arc<MemoryDisk> {
     let (disk, other) = (archived_disk(), Arc::new(MemoryDisk::new()));
-    let given_up = (20..len).map(|at| Verdict { slot: 1000 + at as u32, ..verdict(at) });
     let archive = open(&other).unwrap().archive;
-    archive.append(&Vec::from_iter((0..20).map(verdict).chain(given_up))).unwrap();
+    let all = (0..given_up.start).map(verdict).chain(given_up.map(rival));
+    archive.append(&Vec::from_iter(all)).unwrap();
     archive.flush().unwrap();
     for &file in files {
         let mut bytes = vec![0; other.len(file).unwrap() as usize];
@@ -387,24 +400,78 @@ fn with_files_of_another_history(files: &[DataFile], len: u64) -> Arc<MemoryDisk
 
 #[test]
 fn the_index_of_another_history_is_rebuilt() {
-    for len in [20, 21, 32, 77, HELD - 1, HELD, HELD + 1, 255] {
-        let disk = with_files_of_another_history(&[DataFile::Index], len);
+    for len in [20, 21, 32, 77, HELD - 1, HELD, HELD + 1, 255, 256, 257, 600] {
+        let disk = with_files_of(&[DataFile::Index], 20..len, on_other_blocks);
         assert_eq!(assert_heals(&disk, &resumed(&disk, &frontier(HELD))), 0, "of {len}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a verdict is denied")]
-fn known_issue_a_much_longer_index_of_another_history_denies_no_verdict() {
-    let archive = resumed(&with_files_of_another_history(&[DataFile::Index], 256), &frontier(HELD));
-    let Verdict { shard, slot, .. } = verdict(30);
-    assert!(!matches!(archive.find(shard, slot), Ok(None)), "a verdict is denied");
+fn the_tree_and_verdicts_of_another_history_are_not_served() {
+    let ends = [0, 20, 64, 70, 130]
+        .into_iter()
+        .flat_map(|start| [21, 32, 77, 128, HELD - 1, HELD, HELD + 1, 256].map(|end| start..end));
+    for given_up in ends.filter(|it| !it.is_empty()) {
+        for files in [&[DataFile::Tree, DataFile::Verdicts][..], &[DataFile::Tree]] {
+            let disk = with_files_of(files, given_up.clone(), on_other_blocks);
+            let archive = resumed(&disk, &frontier(HELD));
+            let is_wrong = |&at: &u64| archive.get(at).is_ok_and(|it| it != Some(verdict(at)));
+            assert_eq!((0..HELD).find(is_wrong), None, "{files:?} with {given_up:?}");
+            assert_heals(&disk, &archive);
+        }
+    }
+}
+
+/// No file of the node's own can show these to be foreign.
+#[test]
+fn those_that_look_like_an_older_backup_go_with_a_peer_s_first_proof() {
+    type Rival = fn(u64) -> Verdict;
+    let cases: [(&[DataFile], Rival); 2] = [
+        (&[DataFile::Tree, DataFile::Verdicts], on_the_same_blocks),
+        (&[DataFile::Tree, DataFile::Verdicts, DataFile::Index], on_other_blocks),
+    ];
+    for (files, rival) in cases {
+        for (given_up, restarts) in [0..1, 20..21, 20..77, 70..77, 20..127]
+            .into_iter()
+            .flat_map(|it| [(it.clone(), false), (it, true)])
+        {
+            let disk = with_files_of(files, given_up, rival);
+            let mut archive = resumed(&disk, &frontier(HELD));
+            let start = archive.repair().unwrap().expect("it lacks the later ones").sequences.start;
+            archive.restore(frontier(start), &verdicts(start..start + 1)).unwrap();
+            let disk = if restarts { Arc::new(disk.copy()) } else { disk };
+            if restarts {
+                archive = resumed(&disk, &frontier(HELD));
+            }
+            assert_heals(&disk, &archive);
+        }
+    }
 }
 
 #[test]
 #[should_panic(expected = "a verdict that was given up is served")]
-fn known_issue_the_tree_and_verdicts_of_another_history_are_not_served() {
-    let disk = with_files_of_another_history(&[DataFile::Tree, DataFile::Verdicts], 77);
+fn known_issue_nor_are_they_served_until_that_proof() {
+    let disk = with_files_of(&[DataFile::Tree, DataFile::Verdicts], 20..77, on_the_same_blocks);
     let read = resumed(&disk, &frontier(HELD)).get(30).ok();
     assert!(read.is_none_or(|it| it == Some(verdict(30))), "a verdict that was given up is served");
+}
+
+#[test]
+fn an_archive_that_is_cut_back_takes_other_verdicts_and_only_under_its_own_root() {
+    for count in [0, 1, 64, 77, HELD - 1] {
+        let disk = Arc::new(archived_disk());
+        let at = |root| Header { verdict_count: count, verdict_root: root, ..Header::default() };
+        Archive::cut_back(disk.clone(), &at(frontier(HELD).root())).unwrap();
+        let header = at(frontier(count).root());
+        assert_eq!(Archive::verdicts_after(disk.clone(), &header), HELD - count);
+        Archive::cut_back(disk.clone(), &header).unwrap();
+        assert_eq!(Archive::verdicts_after(disk.clone(), &header), 0);
+
+        let archive = resumed(&disk, &frontier(count));
+        let later = Vec::from_iter((count..HELD + 9).map(on_other_blocks));
+        archive.append(&later).and_then(|()| archive.flush()).unwrap();
+        let found = |it: &Verdict| archive.find(it.shard, it.slot).unwrap();
+        assert!(verdicts(0..count).iter().chain(&later).all(|it| found(it).as_ref() == Some(it)));
+        assert!(verdicts(count..HELD).iter().all(|it| found(it).is_none()));
+    }
 }
