@@ -251,6 +251,30 @@ async fn a_follower_stops_validators_that_are_all_back_before_a_continuation() {
     assert_that_all_stop(&homes).await;
 }
 
+/// It has no way to post what a validator would show them (`docs/recovery.md`, rule A7).
+#[tokio::test]
+#[should_panic(expected = "has gone on")]
+async fn known_issue_a_follower_stops_those_whose_snapshots_reach_the_anchor() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell(
+        "for n in 0 1 2 3; do mv $n old$n; cp -a old$n $n; done; mv genesis.json first.json",
+    );
+    homes.folder.run("genesis --continue first.json --data 0/data --accept-loss", 0);
+    homes.shell("rm -r [123]/data [123]/*.signed*");
+    (0..4).for_each(|node| homes.init(node));
+    (0..4).for_each(|node| homes.start(node));
+    let _follower = Follower::start(&homes, NEAR, &[0]);
+    homes.decide(2).await;
+    homes.until(NEAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    (0..4).for_each(|node| homes.kill(node));
+    homes.shell("mv first.json genesis.json; for n in 0 1 2 3; do rm -r $n; mv old$n $n; done");
+
+    (0..4).for_each(|node| homes.start(node));
+    assert_that_all_stop(&homes).await;
+}
+
 /// Their files are then as in images from just after the first `init`.
 #[tokio::test]
 async fn a_follower_stops_validators_that_are_all_back_before_their_first_votes() {

@@ -8,6 +8,7 @@ mod door;
 mod eras;
 mod leavers;
 mod lost_verdicts;
+mod marks;
 mod piles;
 mod snapshots;
 mod spares;
