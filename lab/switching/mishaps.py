@@ -3,6 +3,7 @@
 import argparse
 import itertools
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -11,12 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.drills.network import PROMISED_S, demand, verdict_path
-from lab.nodes import BrokenError, eventually
+from lab.nodes import FIRST_PORT, BrokenError, eventually
 from lab.switching.network import Network
 from lab.switching.relapse import restore, take_snapshot
 
 SEATS = range(4)
 AT_ONCE = 6
+NEW_MESSAGES = 5
 LEAVES_ITS_FILES = "leaves its files as they are"
 WATCHED_HEIGHTS = 100
 """A motion that passes has its handover within 80."""
@@ -192,7 +194,7 @@ def _switch_past_snapshots(scene: Scene, restored: range) -> None:
 
 
 def restore_in_vain(scene: Scene, restored: range) -> None:
-    for validator in restored:
+    for validator in scene.processes.keys() & restored:
         scene.kill(validator)
     for validator in restored:
         restore(scene.folder, scene.folder / "snapshot", validator)
@@ -281,6 +283,54 @@ def the_old_release_goes_back_beside_a_moved_witness_of_the_other(scene: Scene) 
     restore_in_vain(scene, range(3))
 
 
+def a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts(scene: Scene) -> None:
+    """Among seven, the others alone are a quorum for each of the restored."""
+    restored, witness = range(scene.count - 1), scene.count - 1
+    for validator in range(scene.count):
+        scene.kill(validator)
+    scene.upgraded, scene.plain = set(range(scene.count)), set(range(scene.count))
+    for validator in range(scene.count):
+        take_snapshot(scene.folder, scene.folder / "snapshot", validator)
+        scene.start(validator)
+    scene.await_line(witness, "holding finality back")
+    time.sleep(10)
+    scene.kill(witness)
+    scene.decide_in_time()
+    for validator in restored:
+        scene.kill(validator)
+    scene.start(witness)
+    scene.plain = {witness}
+    restore_in_vain(scene, restored)
+
+
+def a_mixed_upgrade_goes_on_beside_a_wiped_node_with_the_flag(scene: Scene) -> None:
+    """The three children are a quorum, but too few of them are intact."""
+    for validator in SEATS:
+        scene.kill(validator)
+    shutil.rmtree(scene.folder / "data2")
+    for record in scene.folder.glob("v2.*signed*"):
+        record.unlink()
+    scene.upgraded, scene.plain = set(SEATS), {3}
+    for validator in SEATS:
+        scene.start(validator)
+    scene.decide_in_time()
+
+
+def a_cold_start_outlasts_a_forged_stranger(scene: Scene) -> None:
+    """It looks like a witness that has moved, which only the child's port hears."""
+    for validator in SEATS:
+        scene.kill(validator)
+    scene.upgraded = {0, 1}
+    for validator in range(3):
+        scene.start(validator)
+    scene.get(0, "/v1/status")
+    forged = NEW_MESSAGES.to_bytes(2) + scene.network[:4] + (3).to_bytes(2) + bytes(1)
+    with socket.socket(type=socket.SOCK_DGRAM) as forger:
+        forger.sendto(forged, (scene.host, FIRST_PORT))
+    scene.get(0, "/health")
+    demand(scene.log(0).count("running the previous release") == 1, "its hold began anew")
+
+
 STORIES = [
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
@@ -298,14 +348,18 @@ STORIES = [
     so_it_does_beside_a_moved_witness_that_waits,
     the_new_release_goes_back_beside_a_witness_of_the_other,
     the_old_release_goes_back_beside_a_moved_witness_of_the_other,
+    a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts,
+    a_mixed_upgrade_goes_on_beside_a_wiped_node_with_the_flag,
+    a_cold_start_outlasts_a_forged_stranger,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
-KNOWN_ISSUES: list[Callable[[Scene], None]] = []
+KNOWN_ISSUES: list[Callable[[Scene], None]] = [a_cold_start_outlasts_a_forged_stranger]
 """These are expected to break (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,
+    a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts: 7,
     many_start_together_without_the_flag: 22,
 }
 
