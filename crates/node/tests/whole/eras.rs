@@ -863,3 +863,32 @@ async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof()
         "it has dropped the finalization"
     );
 }
+
+/// Their records hold no vote, as a new operator's does, and the leaver can show only the handover.
+#[tokio::test(start_paused = true)]
+async fn a_handover_exposes_founders_on_images_from_before_their_first_votes() {
+    for head_start in [0, 1, 3, 10] {
+        let mut cluster = Cluster::started(1);
+        cluster.produce(1).await;
+        let (identity, address) = (newcomer(0).identity(), "new:1".into());
+        cluster.pass_motion(vec![Change::Seat { validator: 3, identity, address }]).await;
+        let leaver = std::mem::take(&mut cluster.machines[3]);
+        let found = cluster.seek(3, newcomer(0), "new:1");
+        cluster.await_changes().await;
+        assert_eq!(soon(found).await.unwrap(), Some(3));
+        cluster.start(3, None);
+        cluster.produce(2).await;
+        assert_eq!(cluster.served(0).len(), 3);
+
+        (0..4).for_each(|node| cluster.kill(node));
+        cluster.machines[3] = leaver;
+        for node in 0..3 {
+            cluster.machines[node] = <_>::default();
+            cluster.start(node, None);
+            pass(head_start).await;
+        }
+        pass(90).await;
+        assert!((0..3).all(|node| cluster.era(node) == 1), "the leaver was not heard");
+        assert!((0..3).all(|node| !cluster.node(node).is_ready()), "{head_start} s apart");
+    }
+}
