@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use lattice_api::{client::Client, wire::Status};
 use lattice_node::Wait;
 use lattice_protocol::{Committee, ValidatorId};
+use lattice_store::NO_SEAT;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -42,6 +43,12 @@ enum Life {
     Holding,
     Unsettled,
     Stopped,
+    /// It waits for a seat or a release, and its status says nothing of its folder.
+    Unopened,
+}
+
+fn is_bare(status: &Status) -> bool {
+    !status.is_follower() && (status.height, status.node.view, status.wait) == (0, 0, None)
 }
 
 impl Life {
@@ -53,6 +60,7 @@ impl Life {
         let state = |it: &Status| (it.height, it.era, it.wait);
         match before {
             _ if matches!(now.wait, Some(Wait::Hold { .. })) => Self::Holding,
+            Some(before) if is_bare(before) && is_bare(now) => Self::Unopened,
             Some(before) if now.ready && now.height > before.height => Self::Growing,
             Some(before) if has_lasted && state(before) == state(now) => Self::Stopped,
             _ => Self::Unsettled,
@@ -102,12 +110,14 @@ impl Survey {
 
     fn validators(&self) -> impl Iterator<Item = (&str, &Status)> {
         let answers = self.0.iter().filter_map(|it| Some((it.node.as_str(), it.status.as_ref()?)));
-        answers.filter(|(_, status)| !status.is_follower())
+        answers.filter(|(_, status)| !status.is_follower() && !is_bare(status))
     }
 
-    /// Whether the network goes on by itself, or a validator has a folder past this final height.
+    /// Whether the network goes on by itself, or a validator has a folder past this final height, or may.
     pub fn shows_a_better_way(&self, height: u64) -> bool {
+        let mut statuses = self.0.iter().flat_map(|it| &it.status);
         self.0.iter().any(|it| matches!(it.life, Life::Growing | Life::Holding))
+            || statuses.any(|it| is_bare(it) && it.validator != NO_SEAT)
             || self.validators().any(|(_, status)| status.height > height)
     }
 
@@ -122,6 +132,10 @@ impl Survey {
             Some(match life {
                 Life::Growing => format!("{node} still makes heights final: its network is alive"),
                 Life::Holding => format!("{node} is in the hold, and goes on by itself after that"),
+                Life::Unopened => format!(
+                    "{node} waits for a seat or a release, and does not show what its folder holds. Leave it \
+                     out of --ask if it has never had a seat, or else start it on the release that it last ran"
+                ),
                 _ if status.wait == Some(Wait::Genesis) => {
                     format!("{node} knows that the network has gone on under a later genesis file")
                 }
@@ -235,6 +249,22 @@ mod tests {
             (status(5, None, 60), status(5, None, 63), Life::Stopped),
         ] {
             assert_eq!(Life::of(Some(&before), &now), life, "{now:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_not_opened_its_folder_is_not_taken_for_an_empty_one() {
+        for validator in [1, NO_SEAT] {
+            let bare = Status { validator, ..<_>::default() };
+            let life = Life::of(Some(&bare), &bare);
+            let mut nodes = survey([status(5, ALONE, 20), bare.clone()]);
+            nodes.0[1] = Holding { life, ..Holding::new("node".into(), Some(bare)) };
+            assert!(!nodes.is_open());
+            assert_eq!(nodes.doubt_of_folder(Some(0)), None);
+            assert!(
+                nodes.doubts(5, 0).any(|it| it.contains("does not show what its folder holds"))
+            );
+            assert_eq!(nodes.shows_a_better_way(5), validator != NO_SEAT);
         }
     }
 
