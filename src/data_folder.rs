@@ -133,7 +133,6 @@ pub fn recognise(
     record: &Path,
 ) -> anyhow::Result<(Arc<Committee>, ValidatorId)> {
     let (folder, ownership) = inspect(config, genesis)?;
-    ratchet::check_taken_over(&config.data)?;
     ensure!(
         folder.is_a_node_s(),
         "no node has run in {}, so nothing was changed. Give the same --data as the node gets, or \

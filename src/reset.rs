@@ -4,10 +4,11 @@ use crate::{
     genesis,
     keyring::KeyFiles,
     lending, signing_record,
+    upgrade::ratchet,
 };
 use anyhow::{bail, ensure};
-use lattice_node::{anchor_in, check_history, has_begun_in};
-use lattice_protocol::{Committee, Secret};
+use lattice_node::{NodeError, anchor_in, check_history, has_begun_in};
+use lattice_protocol::{Anchor, Committee, Secret};
 use lattice_store::{FolderDisk, FolderView, SigningFile};
 use std::{
     io::{self, Write},
@@ -54,11 +55,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // The record and the folder are held, so that a running node is refused and none can start.
     let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
+    let folder = Arc::new(FolderView::open(&config.data)?);
+    // This release's node refuses such a folder before it takes it, and the previous one would delete it.
+    let is_given_up = genesis.genesis().anchors.last().is_some_and(Anchor::is_tagged)
+        && matches!(
+            check_history(&genesis, folder.clone()),
+            Err(NodeError::BeyondAnchor { .. } | NodeError::OffAnchor)
+        );
+    if !is_given_up {
+        ratchet::check_taken_over(&config.data)?;
+    }
     if !args.undo_changes {
         check_restart(&genesis, &latest, &secrets)?;
     }
     let history = SigningFile::signer(&path)?.map(|(history, _)| history);
-    let folder = Arc::new(FolderView::open(&config.data)?);
     // Then the folder holds only an earlier history, and the record only what `init` has begun. Emptied,
     // it would be in doubt, and no second `init` could mend that.
     let keeps_record = genesis.anchored_view() > 0

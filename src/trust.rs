@@ -4,6 +4,7 @@ use crate::{
     genesis,
     keyring::KeyFiles,
     signing_record,
+    upgrade::ratchet,
 };
 use anyhow::{anyhow, ensure};
 use lattice_node::{Incomplete, trust_record};
@@ -52,6 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let secrets = KeyFiles::beside(&config.key).secrets()?;
     let (_, me) = recognise(&config, &genesis, &secrets, &path)?;
+    ratchet::check_taken_over(&config.data)?;
     let outcome = match SigningFile::signer(&path)? {
         Some((history, _)) if history != *genesis.history() => Err(Incomplete::Blank),
         _ => trust_record(Arc::new(record), inspect(&config, &genesis)?.0, &genesis, me)?,

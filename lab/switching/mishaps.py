@@ -331,6 +331,36 @@ def a_cold_start_outlasts_a_forged_stranger(scene: Scene) -> None:
     demand(scene.log(0).count("running the previous release") == 1, "its hold began anew")
 
 
+def _continue_from_node_3(scene: Scene, program: str) -> None:
+    command = "genesis --continue genesis.json --data data3 --accept-loss --out next.json"
+    subprocess.run([program, *command.split()], cwd=scene.folder, capture_output=True, check=True)
+
+
+def the_new_release_goes_back_beside_an_old_witness_of_a_later_history(scene: Scene) -> None:
+    decide_past_snapshots(scene)
+    scene.get(3, verdict_path(scene.decide(next(scene.numbers)).verdict))
+    for validator in SEATS:
+        scene.kill(validator)
+    _continue_from_node_3(scene, scene.lattice)
+    scene.run(f"init {scene.flags(3)} --genesis next.json")
+    scene.spawn(3, [*scene.node_command(3), "--genesis", "next.json"])
+    scene.upgraded, scene.plain = set(range(3)), set(range(3))
+    restore_in_vain(scene, range(3))
+
+
+def an_old_folder_past_the_new_release_s_anchor_can_be_reset(scene: Scene) -> None:
+    scene.kill(3)
+    scene.get(0, verdict_path(scene.decide(next(scene.numbers)).verdict))
+    for validator in range(3):
+        scene.kill(validator)
+    _continue_from_node_3(scene, scene.new)
+    command = f"reset --forget-history {scene.flags(0)} --genesis next.json"
+    arguments = [scene.new, *command.split()]
+    done = subprocess.run(arguments, cwd=scene.folder, capture_output=True, check=False)
+    demand(done.returncode == 0, "`reset` refuses a folder that the node refuses too")
+    demand((scene.folder / "data0/set-aside-1").is_dir(), "its history was not set aside")
+
+
 STORIES = [
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
@@ -351,11 +381,16 @@ STORIES = [
     a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts,
     a_mixed_upgrade_goes_on_beside_a_wiped_node_with_the_flag,
     a_cold_start_outlasts_a_forged_stranger,
+    the_new_release_goes_back_beside_an_old_witness_of_a_later_history,
+    an_old_folder_past_the_new_release_s_anchor_can_be_reset,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
-KNOWN_ISSUES: list[Callable[[Scene], None]] = [a_cold_start_outlasts_a_forged_stranger]
+KNOWN_ISSUES: list[Callable[[Scene], None]] = [
+    a_cold_start_outlasts_a_forged_stranger,
+    the_new_release_goes_back_beside_an_old_witness_of_a_later_history,
+]
 """These are expected to break (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,
