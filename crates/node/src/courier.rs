@@ -8,6 +8,7 @@
 mod ancestors;
 mod calling;
 mod census;
+mod credentials;
 mod forgers;
 mod gossip;
 mod intake;
@@ -24,6 +25,7 @@ pub use testimony::Testimony;
 
 use crate::{budget::Budget, leavers::Word, peer::Peer};
 use calling::Calls;
+use credentials::Credentials;
 use gossip::Gossip;
 use intake::{Intake, Supplier};
 use lattice_link::{MESSAGES_VERSION, Socket};
@@ -51,6 +53,7 @@ pub struct Courier {
     successors: Successors,
     /// Whether the genesis file's last anchor does.
     ends_in_a_draft: OnceLock<bool>,
+    credentials: Credentials,
     budget: Budget,
 }
 
@@ -62,7 +65,8 @@ impl Courier {
         now: Instant,
     ) -> Self {
         let (mut rng, intake) = (StdRng::from_seed(seed), Intake::new(succession));
-        let (calls, ahead, gossip, locks, successors, ends_in_a_draft) = <_>::default();
+        let (calls, ahead, gossip, locks, successors, ends_in_a_draft, credentials) =
+            <_>::default();
         let (salt, budget) = (rng.random(), Budget::new(now));
         Self {
             me,
@@ -75,6 +79,7 @@ impl Courier {
             locks,
             successors,
             ends_in_a_draft,
+            credentials,
             budget,
         }
     }
@@ -148,6 +153,9 @@ impl Courier {
             self.answer_earlier_history((datagram, source), now, socket);
             return None;
         };
+        if matches!(content, Content::Parts { .. } | Content::Lock(_) | Content::Continued(_)) {
+            self.ask_for_credential_if_crowded((sender, from), now, socket);
+        }
         match content {
             Content::Call(call) => self.on_call((sender, from), era, call, now, socket),
             Content::Parts { parts, ends_burst } if sender.is_proven && era > self.era() => {
@@ -169,6 +177,8 @@ impl Courier {
             Content::Lock(lock) => self.take_lock((sender, era), *lock, now, socket),
             Content::LockWanted if sender.is_proven => self.send_lock(sender, socket),
             Content::Continued(shown) => self.take_continuation(sender, &shown, now),
+            Content::CredentialWanted => self.show_credential(sender, socket),
+            Content::Credential(tag) => self.take_credential((sender, from), tag),
             Content::Parts { .. } | Content::LockWanted => {}
             Content::Word(word) => {
                 // A leaver that had to be sought out knows no address at which its calls are heard.

@@ -3,7 +3,11 @@
 
 use crate::{peer::Peer, timers::FORGER_IGNORED_FOR};
 use lattice_link::{Limit, Limiter};
-use std::collections::VecDeque;
+use lattice_protocol::ValidatorId;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::SocketAddr,
+};
 use tokio::time::Instant;
 
 /// So that one forger does not silence the others on its host.
@@ -16,10 +20,28 @@ pub struct Forgers {
     /// Who has lately sent something false or useless, and when, the latest first.
     noted: VecDeque<(Peer, Instant)>,
     strangers: Limiter,
+    /// Where each seat's holder has last shown its credential.
+    holders: BTreeMap<ValidatorId, SocketAddr>,
 }
 
 impl Forgers {
+    /// Whoever is at `address` gets the seat's checks from now on, and none of the strangers'.
+    pub fn charge_to(&mut self, seat: ValidatorId, address: SocketAddr) {
+        self.holders.insert(seat, address);
+    }
+
+    fn charged_for(&self, peer: Peer) -> Peer {
+        let holder = self.holders.iter().find(|&(_, &at)| Peer::At(at) == peer);
+        holder.map_or(peer, |(&seat, _)| seat.into())
+    }
+
+    /// Whether it is a stranger, and others have used up the checks for those.
+    pub fn is_crowded_out(&self, peer: Peer, now: Instant) -> bool {
+        self.strangers.room(STRANGERS, now) < 1.0 && self.charged_for(peer).seat().is_none()
+    }
+
     pub fn note(&mut self, peer: Peer, now: Instant) {
+        let peer = self.charged_for(peer);
         self.noted.truncate(self.lately(now).count());
         self.noted.push_front((peer, now));
         if peer.seat().is_none() {
@@ -28,6 +50,7 @@ impl Forgers {
     }
 
     pub fn is_worth_a_check(&self, peer: Peer, now: Instant) -> bool {
+        let peer = self.charged_for(peer);
         let of_its_party = || self.lately(now).filter(|it| it.party() == peer.party()).count();
         let has_room =
             || self.strangers.room(STRANGERS, now) >= 1.0 && of_its_party() < MOST_OF_ONE_PARTY;

@@ -65,6 +65,9 @@ pub enum Content {
     Word(Word),
     /// To a node whose history was given up, under that history's id.
     Continued(Box<Continuation>),
+    /// "Strangers get no more checks, so show that the seat is yours."
+    CredentialWanted,
+    Credential(Digest),
 }
 
 /// If the recipient knows a later era, it asks for the next handover from this part on.

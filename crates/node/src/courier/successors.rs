@@ -27,7 +27,7 @@ pub struct Successors {
     /// A peer has proved that the node's history was given up.
     is_proved: bool,
     /// A true proof fails if keys have changed, so the rest that its sender shows still counts.
-    unreadable: Forgers,
+    pub(super) unreadable: Forgers,
 }
 
 impl Courier {

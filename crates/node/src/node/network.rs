@@ -225,6 +225,7 @@ impl Network {
     }
 
     pub fn enter(&mut self, committee: Arc<Committee>, secret: Secret) {
+        self.courier.hold_key(secret.clone());
         self.link.enter(committee, secret, self.socket.as_mut());
         self.inbox.clear();
     }

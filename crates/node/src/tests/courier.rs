@@ -522,17 +522,41 @@ fn a_witness_of_the_last_release_is_heard_with_its_lock_or_its_handovers() {
     }
 }
 
-/// Strangers share their checks, and a witness at an unknown address is one of them.
+/// Strangers share their checks, and a witness at an unknown address is one of them. It has this `key`, and
+/// calls twice. Each time 200 new hosts have just shown `forgery`, with another seat's key.
+fn after_a_flood(mut witness: Machine, key: Secret, forgery: &CertifiedBallot) -> Machine {
+    let (mut joining, now) = (heeding(), Instant::now());
+    joining.courier.hold_key(Secret::test_validator(0, 1));
+    witness.courier.hold_key(key);
+    for (hosts, now) in [(1..201, now), (201..401, now + SECOND / 2)] {
+        for nth in hosts {
+            let mut forger = self::witness(forgery.clone());
+            forger.at = abroad(nth);
+            forger.courier.hold_key(Secret::test_validator(0, 2));
+            talk((&mut forger, 1, &mut joining), NONE_LOST, now);
+        }
+        talk((&mut witness, 1, &mut joining), NONE_LOST, now);
+    }
+    joining
+}
+
+const FORGED: [(ValidatorId, ValidatorId); 3] = [(0, 3), (2, 3), (3, 3)];
+
+#[test]
+fn a_flood_from_many_hosts_keeps_no_witness_out() {
+    let (key, forgery) = (|| Secret::test_validator(0, 3), lock(9, &FORGED));
+    let mut joining = after_a_flood(witness(lock(5, &VOTES)), key(), &forgery);
+    assert_eq!(joining.courier.take_news(0), Some(lock(5, &VOTES)));
+    assert_eq!(after_a_flood(mover(succession(3, 1)), key(), &forgery).courier.era(), 3);
+    let [later, forgery] = [VOTES, FORGED].map(|votes| lock(ERA_VIEWS + 5, &votes));
+    assert!(after_a_flood(witness(later), key(), &forgery).courier.later_votes().is_some());
+}
+
 #[test]
 #[should_panic(expected = "it is not heard")]
-fn known_issue_a_flood_from_many_hosts_keeps_no_witness_out() {
-    let (mut joining, now) = (heeding(), Instant::now());
-    for nth in 1..=200 {
-        let mut forger = witness(lock(9, &[(0, 3), (2, 3), (3, 3)]));
-        forger.at = abroad(nth);
-        talk((&mut forger, 1, &mut joining), NONE_LOST, now);
-    }
-    talk((&mut witness(lock(5, &VOTES)), 1, &mut joining), NONE_LOST, now);
+fn known_issue_nor_does_that_flood_if_its_key_is_new_to_them() {
+    let key = Secret::test_newcomer(0, 0);
+    let mut joining = after_a_flood(witness(lock(5, &VOTES)), key, &lock(9, &FORGED));
     assert!(joining.courier.take_news(0).is_some(), "it is not heard");
 }
 
