@@ -1,4 +1,4 @@
-# An anchor that ends in a draft exposes no one (open)
+# An anchor that ends in a draft exposed no one
 
 **Found by** a tester (a model that wrote none of the code), on real processes, in 2 of 2 runs. It was trying [rule A6](snapshots-from-before-a-continuation.md).
 
@@ -10,3 +10,5 @@ with the old genesis file. They replace that verdict, although the fourth valida
 We tried no mend. Showing it as a draft needs its base, and the earlier history's nodes must take drafts from that kind of caller.
 
 **Test.** `known_issue_so_it_does_if_the_anchor_ends_in_a_draft`.
+
+It was [mended later](snapshots-that-reach-an-anchor.md).

@@ -1,0 +1,13 @@
+# A handover did not expose founders on images from just after `init`
+
+**Found by** a tester (a model that wrote none of the code), on real processes, in 4 of 4 runs.
+
+**How it showed.** Seat 3 changed hands, and the other three went back to images from before their first votes. The leaver gave them the handover with their own votes. They stayed intact, and replaced a served verdict.
+
+**Cause.** A record without a vote was taken for a new operator's, whose seat's signature on the handover is its predecessor's. A founder's first record looks the same.
+
+**Fix.** The handover itself says whether it gave the seat away. If it did not, its votes count against any record that claims to be whole.
+
+**Test.** `a_handover_exposes_founders_on_images_from_before_their_first_votes` failed without the fix. The tester's script now holds, also with images from after a continuation's `init`.
+
+**Cost.** One more reading of a handover as an era begins.
