@@ -4,7 +4,7 @@ use anyhow::ensure;
 use futures::future::try_join_all;
 use lattice_api::{client::Client, wire::Status};
 use lattice_node::Wait;
-use lattice_protocol::{Committee, ValidatorId};
+use lattice_protocol::{Committee, Digest, ValidatorId};
 use lattice_store::NO_SEAT;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, time::Duration};
@@ -29,6 +29,9 @@ pub struct Holding {
     status: Option<Status>,
     #[serde(skip)]
     life: Life,
+    /// Its genesis file has an anchor that the command's lacks, so its heights say nothing.
+    #[serde(skip)]
+    is_of_other_history: bool,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -80,7 +83,7 @@ impl Survey {
                 let node = client.url();
                 ensure!(network == *genesis.id(), "{node} is a node of another network, {network}");
             }
-            Ok(Holding::new(client.url().to_owned(), status))
+            Ok(Holding::beside(genesis.histories(), client.url().to_owned(), status))
         };
         try_join_all(nodes.iter().map(ask)).await.map(Self)
     }
@@ -132,6 +135,11 @@ impl Survey {
             Some(match life {
                 Life::Growing => format!("{node} still makes heights final: its network is alive"),
                 Life::Holding => format!("{node} is in the hold, and goes on by itself after that"),
+                _ if holding.is_of_other_history => format!(
+                    "{node} has {} verdicts of a continued history that this genesis file lacks: go on \
+                     from its file",
+                    status.verdict_count
+                ),
                 Life::Unopened => format!(
                     "{node} waits for a seat or a release, and does not show what its folder holds. Leave it \
                      out of --ask if it has never had a seat, or else start it on the release that it last ran"
@@ -197,7 +205,13 @@ impl Holding {
         let reach =
             status.as_ref().map(|it| Reach { height: it.height, verdicts: it.verdict_count });
         let life = status.as_ref().map_or(Life::Stopped, |it| Life::of(None, it));
-        Self { node, reach, status, life }
+        Self { node, reach, status, life, is_of_other_history: false }
+    }
+
+    fn beside(histories: &[Digest], node: String, status: Option<Status>) -> Self {
+        let history = status.as_ref().and_then(|it| it.history);
+        let is_of_other_history = history.is_some_and(|it| !histories.contains(&it));
+        Self { is_of_other_history, ..Self::new(node, status) }
     }
 }
 
@@ -265,6 +279,17 @@ mod tests {
                 nodes.doubts(5, 0).any(|it| it.contains("does not show what its folder holds"))
             );
             assert_eq!(nodes.shows_a_better_way(5), validator != NO_SEAT);
+        }
+    }
+
+    #[test]
+    fn a_lesser_height_proves_nothing_of_a_node_in_another_history() {
+        let [first, own, other] = [0, 1, 2].map(|it| Digest::of(&[&[it]]));
+        for (history, doubts) in [(None, 0), (Some(own), 0), (Some(other), 1)] {
+            let status = Status { history, ..status(3, ALONE, 20) };
+            let holding = Holding::beside(&[first, own], "node".into(), Some(status));
+            let nodes = Survey(vec![Holding { life: Life::Stopped, ..holding }]);
+            assert_eq!(nodes.doubts(5, 0).count(), doubts, "{history:?}");
         }
     }
 
