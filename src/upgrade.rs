@@ -256,11 +256,16 @@ impl<'a> Upgrade<'a> {
         RollCall::at(address, self.genesis, &FolderView::open(&self.config.data)?)
     }
 
+    /// Release 0.5.0 does not at a history's first start, and earlier ones never do.
+    fn would_child_hold(&self, call: &RollCall) -> bool {
+        self.is_previous_prepared && !call.census.has_first_record()
+    }
+
     /// By all that the `call` has brought so far.
     fn standing(&self, call: &mut RollCall, occasion: Occasion) -> (ValidatorId, Standing) {
         call.new_handovers().for_each(|it| self.latest_switch.note(&it));
         let (me, switch) = (self.seat(call.committee()), self.standing_switch());
-        let is_child_deaf = occasion == Occasion::Start && !self.is_previous_prepared;
+        let is_child_deaf = occasion == Occasion::Start && !self.would_child_hold(call);
         let lacks_switch = switch.is_some_and(|Switch { era, .. }| {
             // Otherwise any quorum of the previous release has a node that shows the child the switch.
             let informed =
@@ -306,10 +311,10 @@ impl<'a> Upgrade<'a> {
     }
 
     /// For how long the node waits for a quorum of this release, or for a witness.
-    fn patience(&self, occasion: Occasion, standing: Standing) -> Duration {
+    fn patience(&self, call: &RollCall, occasion: Occasion, standing: Standing) -> Duration {
         match occasion {
             Occasion::Start if standing.stance() == Stance::Waiting => ANSWERED_WITHIN,
-            Occasion::Start if !self.is_previous_prepared => WITNESSES_AWAITED_FOR,
+            Occasion::Start if !self.would_child_hold(call) => WITNESSES_AWAITED_FOR,
             Occasion::Start if !standing.is_called => Duration::ZERO,
             Occasion::Start | Occasion::Outdated => ANSWERED_WITHIN,
             Occasion::Switch | Occasion::Standstill | Occasion::Doubt => MUSTER_LASTS,
@@ -329,7 +334,7 @@ impl<'a> Upgrade<'a> {
             let ((me, standing), tally) = (self.standing(call, occasion), call.tally());
             let (seats, own) = (call.committee().seats().clone(), (me, standing.stance()));
             let is_spare = occasion == Occasion::Start && tally.previous >= seats.quorum();
-            let patience = self.patience(occasion, standing).max(heard_previous_until);
+            let patience = self.patience(call, occasion, standing).max(heard_previous_until);
             let listened = match call.lasted {
                 lasted if lasted >= patience || is_spare => Listened::ToTheEnd,
                 lasted if lasted >= ANSWERED_WITHIN => Listened::ToAll,
@@ -354,7 +359,9 @@ impl<'a> Upgrade<'a> {
                     }
                     return Ok(course);
                 }
-                Course::Wait if call.lasted >= self.patience(occasion, standing) && !has_warned => {
+                Course::Wait
+                    if call.lasted >= self.patience(call, occasion, standing) && !has_warned =>
+                {
                     has_warned = true;
                     tracing::warn!(?tally, "{WAITING}");
                 }

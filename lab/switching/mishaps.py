@@ -199,6 +199,10 @@ def restore_in_vain(scene: Scene, restored: range) -> None:
     for validator in restored:
         restore(scene.folder, scene.folder / "snapshot", validator)
         scene.start(validator)
+    _watch_in_vain(scene, restored)
+
+
+def _watch_in_vain(scene: Scene, restored: range) -> None:
     end = time.monotonic() + PROMISED_S
     while time.monotonic() < end:
         is_ready = any(scene.get(validator, "/v1/status")["ready"] for validator in restored)
@@ -303,13 +307,17 @@ def a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts(scene: Scene) ->
     restore_in_vain(scene, restored)
 
 
+def _wipe(scene: Scene, validator: int) -> None:
+    shutil.rmtree(scene.folder / f"data{validator}")
+    for record in scene.folder.glob(f"v{validator}.*signed*"):
+        record.unlink()
+
+
 def a_mixed_upgrade_goes_on_beside_a_wiped_node_with_the_flag(scene: Scene) -> None:
     """The three children are a quorum, but too few of them are intact."""
     for validator in SEATS:
         scene.kill(validator)
-    shutil.rmtree(scene.folder / "data2")
-    for record in scene.folder.glob("v2.*signed*"):
-        record.unlink()
+    _wipe(scene, 2)
     scene.upgraded, scene.plain = set(SEATS), {3}
     for validator in SEATS:
         scene.start(validator)
@@ -361,6 +369,24 @@ def an_old_folder_past_the_new_release_s_anchor_can_be_reset(scene: Scene) -> No
     demand((scene.folder / "data0/set-aside-1").is_dir(), "its history was not set aside")
 
 
+def a_quorum_with_the_flag_goes_back_to_first_images(scene: Scene) -> None:
+    """The children would not hold, since they are to begin the log. The witness is late."""
+    for validator in SEATS:
+        scene.restart_without_flag(validator)
+    scene.decide_in_time()
+    scene.get(3, "/health")
+    for validator in SEATS:
+        scene.kill(validator)
+    for validator in range(3):
+        _wipe(scene, validator)
+        scene.run(f"init {scene.flags(validator)}")
+        scene.start(validator)
+    time.sleep(10)
+    scene.plain = {3}
+    scene.start(3)
+    _watch_in_vain(scene, range(3))
+
+
 STORIES = [
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
@@ -383,6 +409,7 @@ STORIES = [
     a_cold_start_outlasts_a_forged_stranger,
     the_new_release_goes_back_beside_an_old_witness_of_a_later_history,
     an_old_folder_past_the_new_release_s_anchor_can_be_reset,
+    a_quorum_with_the_flag_goes_back_to_first_images,
     a_wiped_node_starts_without_the_flag,
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,

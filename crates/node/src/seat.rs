@@ -160,6 +160,8 @@ pub async fn find_seat_beside_clients(
 pub(crate) struct Recalled {
     /// The view of its last vote.
     pub voted: u64,
+    /// The record is as `init` has left it.
+    pub is_first: bool,
     /// The record has a certificate of this release, and the folder has none.
     pub is_upgraded_without_folder: bool,
 }
@@ -174,13 +176,14 @@ pub(crate) fn show_stored_lock(
     let genesis = courier.succession().first().clone();
     let seat = recalled_seat(&genesis, &*disk, signing).unwrap_or(NO_SEAT);
     let mut certificates = certificates_in(&genesis, disk).unwrap_or_default();
-    let record = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
+    let (record, claim) = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
     let is_new = |it: &CertifiedBallot| it.ballot.protocol >= PROTOCOL_VERSION;
     let is_upgraded_without_folder =
         record.proofs().any(is_new) && !certificates.iter().any(is_new);
     certificates.extend(record.proofs().cloned());
     courier.show_lock(&certificates, seat, keys);
-    Recalled { voted: record.voted, is_upgraded_without_folder }
+    let (voted, is_first) = (record.voted, claim == lattice_ordering::Claim::First);
+    Recalled { voted, is_first, is_upgraded_without_folder }
 }
 
 /// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.

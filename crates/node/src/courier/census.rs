@@ -44,6 +44,7 @@ pub struct Census {
     courier: Courier,
     /// The node's signing record has no vote for a later view. `None` if it says nothing.
     voted: Option<u64>,
+    has_first_record: bool,
     is_upgraded_without_folder: bool,
     /// A peer has shown a true draft of this release.
     has_heard_new_draft: bool,
@@ -68,6 +69,7 @@ impl Census {
         Ok(Self {
             courier,
             voted: None,
+            has_first_record: false,
             is_upgraded_without_folder: false,
             has_heard_new_draft: false,
         })
@@ -91,9 +93,16 @@ impl Census {
         keys: impl FnOnce() -> Vec<Secret>,
     ) {
         let recalled = show_stored_lock(&mut self.courier, folder, &signing, keys);
-        self.voted = Some(recalled.voted).filter(|&it| it > 0);
+        let begun_after = recalled.is_first.then(|| self.succession().first().anchored_view());
+        self.voted = Some(recalled.voted).filter(|&it| it > 0).max(begun_after);
+        self.has_first_record = recalled.is_first;
         self.is_upgraded_without_folder = recalled.is_upgraded_without_folder;
         self.courier.heed_locks(true);
+    }
+
+    /// Whether the node's signing record is as `init` has left it.
+    pub fn has_first_record(&self) -> bool {
+        self.has_first_record
     }
 
     /// Whether this release has used the node's signing record, with a folder that is gone.
