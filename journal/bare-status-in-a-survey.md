@@ -11,3 +11,8 @@
 **Test.** `a_node_that_has_not_opened_its_folder_is_not_taken_for_an_empty_one`.
 
 **Cost.** None.
+
+## A node of another history
+
+The same tester had the command give up three served verdicts without a word. A follower had them in a continued history, at a lesser height, and only heights were compared.
+A node whose history is not in the genesis file is now a doubt (`a_lesser_height_proves_nothing_of_a_node_in_another_history`). The tester's script passes.

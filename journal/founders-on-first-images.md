@@ -11,3 +11,9 @@
 **Test.** `a_handover_exposes_founders_on_images_from_before_their_first_votes` failed without the fix. The tester's script now holds, also with images from after a continuation's `init`.
 
 **Cost.** One more reading of a handover as an era begins.
+
+## With `--previous`
+
+The same tester found that images from just after 0.5.0's `init` got no hold at all. The parent leaves witnesses to its child's hold, and 0.5.0 has none at a history's first start.
+Such a start now listens for 33 s first, as it does for 0.4.0, unless the others are a quorum. Our first try changed nothing, since a view of the record reads as a copy and so lost its claim.
+`a_quorum_with_the_flag_goes_back_to_first_images` forked without the fix, and with that try.

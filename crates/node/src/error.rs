@@ -15,7 +15,8 @@ pub enum NodeError {
     #[error(
         "the data folder has final heights, up to view {view}, that are no part of this genesis \
          file's history. Check that the file is the one that the other operators use, and that \
-         `lattice init` has passed on the folder from which it was made. If so, they have given those \
+         `lattice init` has passed on the folder from which it was made. If the network has gone on \
+         under the old file since then, keep that file and reset no node. Otherwise they have given those \
          heights up: keep a copy of the folder, and run `lattice reset`"
     )]
     BeyondAnchor { view: u64 },

@@ -1,0 +1,9 @@
+# The advice to reset hid the way back
+
+**Found by** a tester (a model that wrote none of the code), in 2 of 2 runs.
+
+**How it showed.** The source's `init` passed while two of four were down. They returned, and the old history served two more verdicts. `init` then told the other three to reset, and one of those verdicts was replaced.
+
+**Cause.** Their folders look like any that is past an anchor, and the source's had stopped. No file can tell whether the operators mean to give those heights up.
+
+**Change.** The refusal and the runbook now say to keep the old file if the network has gone on under it. That is advice and no fix, and it has no test. The verdicts stay in `set-aside-N`.
