@@ -55,7 +55,7 @@ A tester (a model that wrote none of the code) found the first, second and last 
 |---|---|---|---|
 | After an outage of 45 s, good blocks were rejected | Excuses run on log time, so a broken try was never made anew | A try during which the log has stood still for 6 s ends at 30 s, as before (`timer.rs`) | `tries_that_an_outage_may_have_broken…` |
 | A quick shard undid the excuse of another's queue | Any later success counted as overtaking | Only the shard's own does | `a_quick_shard_does_not_show…` |
-| A slow store's outage cost 98 s | Blocks waited for the share of a fetch that had been nearly alone | At 50 s, 30 s of silence suffice for blocks that came one by one | That test |
+| A slow store's outage cost 98 s | Blocks waited for the share of a fetch that had been nearly alone | [Undone](#silence-is-no-evidence) | That test, now expected to fail |
 | A missing block took 119 s beside another shard's slow backlog | Blocks that still waited for a place counted as ahead of it | Another shard's request renews its time only if it began no later than its own try | `a_backlog_that_is_asked_for_later…` |
 
 The table above was measured before these.
@@ -65,3 +65,11 @@ The last fix took the tester's story from 121 s to 51 s in log time. Of 3,240 st
 1,045 of the other 2,592 are wrong with and without it, all on shared lines.
 
 The tester's case then took 50 s on real nodes.
+
+## Silence is no evidence
+
+At an age of 50 s, 30 s of silence had sufficed for blocks that came one by one, with no share of their line. A tester (a model that wrote none of the code) then sent a block every 3 s over a line that needs 8 s for each, beside a quick shard.
+With no fault, 34 of 60 good blocks were rejected. The growing crowd leaves 30 s between two successes, and two passes then make the store count as down.
+
+That rule is undone, since a right verdict comes before a timely one. Of 18 such stories in log time, six were wrong with it and one is without (`nor_that_another_has_had_its_share…`, `known_issue_nor_of_a_line_that_needs_10_s…`). I have not traced that one.
+The cost is that the slow store's outage takes 98 s again.

@@ -14,7 +14,6 @@ const STALLED_AFTER_US: u64 = 10_000_000;
 const LATEST_PASS_US: u64 = 20_000_000;
 /// A validator that is asked with less than this left cannot save the minute.
 pub(super) const LEAST_WAIT_US: u64 = 10_000_000;
-const TOGETHER_US: u64 = 3_000_000;
 /// An error that comes sooner is an answer, and no time limit of the source's own.
 const SHORTEST_LIMIT_US: u64 = 2_000_000;
 
@@ -262,15 +261,6 @@ impl Need {
     /// Whether others have run it, while it was wanted here in vain.
     pub fn is_missed(&self) -> bool {
         self.turn.wanted_us.is_some() && !self.holders.is_empty()
-    }
-
-    /// A further wait would cost the block its minute.
-    pub fn is_due(&self, now_us: u64) -> bool {
-        (DATA_DUE_US + LATEST_PASS_US..MINUTE_US).contains(&now_us.saturating_sub(self.logged_us))
-    }
-
-    pub fn came_with(&self, other: &Self) -> bool {
-        self.logged_us.abs_diff(other.logged_us) < TOGETHER_US
     }
 
     pub fn is_being_tried(&self) -> bool {

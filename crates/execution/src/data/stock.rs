@@ -208,19 +208,12 @@ impl Stock {
     /// Whether it, or one ahead of it, has yet to get its share of a line that they may have in common.
     fn is_in_a_crowd(&self, block: BlockRef) -> bool {
         let turn = self.needs[&block].turn;
-        // Blocks that came one by one would be served so too, so for them the silence is evidence enough.
-        let own = &self.needs[&block];
-        let mut mates =
-            self.needs.iter().filter(|(it, _)| it.shard == block.shard && **it != block);
-        let needs_its_share = !own.is_due(self.now_us)
-            || turn.owed_us > 0
-            || mates.any(|(_, it)| it.is_being_tried() && it.came_with(own));
         let cut_short = self.needs.iter().filter(|(it, need)| {
             it.shard == block.shard && need.was_cut_short && !turn.has_yardstick()
         });
         self.ahead_of(block).chain(cut_short).any(|(&other, need)| {
             let [on_its_own, on_the_nodes] = need.is_crowded(self.now_us);
-            (on_its_own && needs_its_share && other.shard == block.shard)
+            (on_its_own && other.shard == block.shard)
                 || (on_the_nodes && (other == block || !turn.is_overtaken))
         })
     }
