@@ -25,3 +25,11 @@ A liar that poses as distant gains nothing only with a pinned or running referen
 
 `known_issue_so_it_does_after_a_wait_at_the_door` adds 6 s at the door to [the late dispute](late-dispute-without-a-quorum.md), and gets 65.1 s.
 The ledger knows nothing of the door, so the test only adds that time to the ledger's. It does not run the door.
+
+## The release's data
+
+`0.6.0-killed-in-a-payment.tar.gz` is the stored network of this release. The stored one of 0.5.0 has a dispute, a motion and a roster's payment open, but no file in it names the build that made it.
+So we made another with the released program, and its test passed on that too.
+
+`python -m lab.upgrade` ran from 0.5.0 and 0.4.0, with and without `--pace` and `--pause`, and passed in seven of the eight.
+The run from 0.4.0 with `--pause` and seed 6 never reached its upgrade: that release opened no dispute within two minutes. It was not run from 0.1.0 to 0.3.0.
