@@ -268,6 +268,27 @@ async fn nor_does_it_if_all_others_have_reset_for_it() {
     continue_after_being_overtaken(1..4).await;
 }
 
+/// The file's own folder has stopped, so nothing says that the file is out of date.
+#[tokio::test]
+#[should_panic(expected = "gives up a verdict that was served after the file was made")]
+async fn known_issue_nor_does_a_file_that_only_the_others_have_overtaken() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    (0..4).for_each(|node| homes.kill(node));
+    start(&mut homes, 0..2).await;
+    homes.folder.run(&continuing(&homes, 0..2), 0);
+    homes.kill(0);
+    homes.folder.run(&format!("init {} --genesis next.json", homes.flags(0)), 0);
+    start(&mut homes, 2..4).await;
+    homes.until(1, async |api| Some(api.status().await.ok()?.ready)).await;
+    homes.folder.run(&format!("submit --key p.key --slot 2 --node {}", homes.address(1)), 0);
+    homes.kill(1);
+    let with_new_file = |command| format!("{command} {} --genesis next.json", homes.flags(1));
+    homes.folder.says(&with_new_file("init"), 2, "keep that file and reset no node");
+    let code = homes.folder.exit_code(&with_new_file("reset --forget-history"));
+    assert_ne!(code, 0, "it gives up a verdict that was served after the file was made");
+}
+
 /// Passes a motion that gives seat 3 away. It comes into force only once the newcomer runs.
 fn offer_the_last_seat(homes: &Homes) -> Command {
     homes.shell("mkdir 4");
