@@ -20,6 +20,8 @@ SEATS = range(4)
 AT_ONCE = 6
 NEW_MESSAGES = 5
 LEAVES_ITS_FILES = "leaves its files as they are"
+BEGAN_ANEW = "its hold began anew"
+WENT_ON = "the restored nodes have gone on without a served verdict"
 WATCHED_HEIGHTS = 100
 """A motion that passes has its handover within 80."""
 
@@ -206,7 +208,7 @@ def _watch_in_vain(scene: Scene, restored: range) -> None:
     end = time.monotonic() + PROMISED_S
     while time.monotonic() < end:
         is_ready = any(scene.get(validator, "/v1/status")["ready"] for validator in restored)
-        demand(not is_ready, "the restored nodes have gone on without a served verdict")
+        demand(not is_ready, WENT_ON)
         time.sleep(1)
 
 
@@ -336,7 +338,7 @@ def a_cold_start_outlasts_a_forged_stranger(scene: Scene) -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as forger:
         forger.sendto(forged, (scene.host, FIRST_PORT))
     scene.get(0, "/health")
-    demand(scene.log(0).count("running the previous release") == 1, "its hold began anew")
+    demand(scene.log(0).count("running the previous release") == 1, BEGAN_ANEW)
 
 
 def _continue_from_node_3(scene: Scene, program: str) -> None:
@@ -414,11 +416,11 @@ STORIES = [
     two_with_the_flag_return_to_a_stalled_upgrade,
     many_start_together_without_the_flag,
 ]
-KNOWN_ISSUES: list[Callable[[Scene], None]] = [
-    a_cold_start_outlasts_a_forged_stranger,
-    the_new_release_goes_back_beside_an_old_witness_of_a_later_history,
-]
-"""These are expected to break (docs/known-issues.md)."""
+KNOWN_ISSUES: dict[Callable[[Scene], None], str] = {
+    a_cold_start_outlasts_a_forged_stranger: BEGAN_ANEW,
+    the_new_release_goes_back_beside_an_old_witness_of_a_later_history: WENT_ON,
+}
+"""These are expected to break, with this complaint and no other (docs/known-issues.md)."""
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,
     a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts: 7,
@@ -447,7 +449,7 @@ def main() -> int:
             story(scene)
         except BrokenError as broken:
             print(f"{story.__name__}: broken: {broken}", flush=True)
-            return story in KNOWN_ISSUES
+            return str(broken) == KNOWN_ISSUES.get(story)
         finally:
             for validator in list(scene.processes):
                 scene.kill(validator)

@@ -1,7 +1,7 @@
 //! Receipts and verdicts.
 
 use crate::network::{Network, VALIDATORS, eventually, reading};
-use lattice_api::wire::{ErrorCode, Outcome, Phase, VerdictSummary};
+use lattice_api::wire::{ErrorCode, Outcome, Phase, Receipt, VerdictSummary};
 use lattice_protocol::{Decision, Finding};
 
 #[tokio::test]
@@ -162,8 +162,8 @@ async fn so_it_is_on_a_node_that_has_forgotten_the_block() {
     assert!(status == Outcome::Repeat, "it is told {status:?}");
 }
 
-#[tokio::test]
-async fn a_node_that_caught_up_from_a_snapshot_says_that_it_cannot_tell() {
+/// Sends a report again that had counted, to node 3, which has since started on an empty folder.
+async fn repeat_after_a_snapshot() -> (Network, Receipt) {
     let mut network = Network::ready().await;
     let (block, valid) = (network.open(1).await, reading(Finding::Valid, 300));
     let [backer, checker] = network.back(block, 300).await;
@@ -174,10 +174,23 @@ async fn a_node_that_caught_up_from_a_snapshot_says_that_it_cannot_tell() {
     network.start_afresh(3).await;
     let report = network.report(backer, block, valid);
     let receipt = eventually(async || network.client(3).submit_report(&report).await.ok()).await;
+    (network, receipt)
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is told Late")]
+async fn known_issue_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
+    let status = repeat_after_a_snapshot().await.1.status;
+    assert!(status == Outcome::Repeat, "it is told {status:?}");
+}
+
+#[tokio::test]
+async fn a_node_that_caught_up_from_a_snapshot_says_that_it_cannot_tell() {
+    let (network, receipt) = repeat_after_a_snapshot().await;
     assert_eq!((receipt.status, receipt.uncertain), (Outcome::Late, true));
 
     // It knows again from there on.
-    let block = network.open(2).await;
+    let (block, valid) = (network.open(2).await, reading(Finding::Valid, 300));
     let reporters = network.back(block, 300).await;
     network.count(reporters[1], block, valid).await;
     network.verdict(3, block).await;

@@ -13,7 +13,7 @@ use super::{
 use harness::{Net, read, signed, unable, valid};
 use lattice_planner::{Planner, Pool};
 use lattice_protocol::{Block, BlockRef, Decision, Digest, Entry, ValidatorId};
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// With the seconds that one request takes by itself.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -355,7 +355,7 @@ fn so_they_do_on_one_that_hangs_or_nearly_does() {
 #[should_panic(expected = "a block is late")]
 fn known_issue_so_they_do_on_a_very_slow_one_that_falls_silent() {
     let wait_s = among_forty_shards_s(Store::FallingSilent(25));
-    assert!(wait_s < 110, "it has grown worse: {wait_s} s");
+    assert!(wait_s <= 98, "it has grown worse: {wait_s} s");
     assert!(wait_s < 60, "a block is late: {wait_s} s");
 }
 
@@ -403,7 +403,9 @@ fn known_issue_a_slow_release_does_not_hold_up_the_next() {
         net.wait(10);
         stock.follow(&net.ledger, <_>::default());
     }
-    assert!(stock.actions().len() > 1, "the store fills");
+    let count = stock.actions().len();
+    assert!(count >= 1, "it has grown worse: nothing is released");
+    assert!(count >= 16, "the store fills: {count} at once");
 }
 
 #[test]
@@ -417,11 +419,12 @@ fn other_shards_successes_do_not_make_a_hanging_one_late() {
 #[test]
 fn a_quick_shard_does_not_show_that_another_stands_in_no_queue() {
     for (each_s, count) in [(4, 22), (8, 12), (13, 7)] {
-        longest_wait_s(Store::InTurn(each_s), 100, |now_s| match (now_s, now_s % 6) {
+        let wait_s = longest_wait_s(Store::InTurn(each_s), 100, |now_s| match (now_s, now_s % 6) {
             (0, _) => Vec::from_iter((0..count).map(|slot| block(0, slot))),
             (_, 0) => vec![Block { units: CACHED, ..block(1, now_s as u32) }],
             _ => Vec::new(),
         });
+        assert!(wait_s <= u64::from(count) * each_s, "{count} of {each_s} s: {wait_s} s");
     }
 }
 
@@ -472,7 +475,8 @@ fn a_backlog_that_is_asked_for_later_does_not_delay_another_shards_rejection() {
 #[test]
 fn a_good_block_behind_another_shards_backlog_gets_its_turn() {
     for (each_s, after_s) in (1..=28).step_by(3).flat_map(|it| (0..40).map(move |s| (it, s))) {
-        behind_a_backlog_s(Store::InTurn(each_s), after_s);
+        let wait_s = behind_a_backlog_s(Store::InTurn(each_s), after_s);
+        assert!(wait_s <= 9 * each_s, "{each_s} s each, after {after_s} s: {wait_s} s");
     }
 }
 
@@ -503,14 +507,26 @@ fn tries_that_an_outage_may_have_broken_are_made_anew_while_the_log_stands_still
     }
 }
 
+/// Whether data that no one needs goes within a minute, in each second of which the log moves by `step_us`.
+fn is_released(me: ValidatorId, step_us: u64) -> bool {
+    let (mut net, mut stock) = (Net::new(4, 1, 3), Stock::new(me));
+    stock.note_held(vec![block(0, 0).salt]);
+    (0..60).any(|_| {
+        if step_us > 0 {
+            net.after(step_us, &[]);
+        }
+        stock.skip_what_it_missed(Duration::from_secs(1), net.ledger.now_us());
+        stock.follow(&net.ledger, <_>::default());
+        matches!(stock.actions()[..], [Action::Release(_)])
+    })
+}
+
 /// It follows the log no further than its handover.
 #[test]
 #[should_panic(expected = "the data stays")]
 fn known_issue_a_leaver_releases_its_data() {
-    let mut stock = Stock::new(4);
-    stock.note_held(vec![block(0, 0).salt]);
-    stock.follow(&Net::new(4, 1, 3).ledger, <_>::default());
-    assert!(matches!(stock.actions()[..], [Action::Release(_)]), "the data stays");
+    assert!(is_released(0, 1_000_000), "a seated validator keeps it too");
+    assert!(is_released(4, 0), "the data stays");
 }
 
 /// A pass ends the duty, and a change of keys drops the pass (G6), so the duty comes back.

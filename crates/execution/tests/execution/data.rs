@@ -381,24 +381,48 @@ fn a_validator_whose_data_always_comes_after_the_verdict_is_not_idle() {
     assert_eq!(me.net.ledger.work(ME).late_readings, 3);
 }
 
-#[test]
-fn a_block_whose_source_hangs_is_rejected_within_its_minute_even_with_a_third_down() {
+/// The heights of 0.5 s that it takes two-thirds to reject a block whose source hangs. They first see the log
+/// at `first_height`, and the block comes at height 0.
+fn heights_to_reject(first_height: u32) -> u32 {
     let (mut net, mut planner) = (Net::new(100, 3, 30), Planner::default());
     let start =
         |id| (id, Validator::in_seat(id, Net::cold(net.ledger.rules().clone()), Vec::new()));
     let mut living = Vec::from_iter((33..100).map(start));
-    living.iter_mut().for_each(|(_, it)| it.fetcher.observe(&net.ledger, &planner));
+    if first_height == 0 {
+        living.iter_mut().for_each(|(_, it)| it.fetcher.observe(&net.ledger, &planner));
+    }
     let block = net.submit();
-    let verdict = (0..110).find_map(|_| {
+    for height in 1..600 {
         let passing = living.iter().filter(|(_, it)| it.stats.snapshot().withheld > 0);
-        let mut effects =
+        let effects =
             net.after(500_000, &Vec::from_iter(passing.map(|&(id, _)| unable(id, block))));
         planner.follow(&net.ledger, &effects);
-        let real = Duration::from_millis(500);
-        living.iter_mut().for_each(|(_, it)| it.fetcher.observe_after(real, &net.ledger, &planner));
-        effects.verdicts.pop()
-    });
-    assert_eq!(verdict.unwrap().reason, Some(Reason::Unavailable));
+        if let Some(verdict) = effects.verdicts.first() {
+            assert_eq!(verdict.reason, Some(Reason::Unavailable));
+            return height;
+        }
+        for (_, it) in living.iter_mut().filter(|_| height >= first_height) {
+            it.fetcher.observe_after(Duration::from_millis(500), &net.ledger, &planner);
+        }
+    }
+    panic!("the block stays open");
+}
+
+#[test]
+fn a_block_whose_source_hangs_is_rejected_within_its_minute_even_with_a_third_down() {
+    for first_height in [0, 1, 20, 49] {
+        let heights = heights_to_reject(first_height);
+        assert!(heights <= 110, "{heights} heights, if they start at {first_height}");
+    }
+}
+
+/// A node that has been away gives its source the whole 30 s, since it may have forgotten how slow that is.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_so_it_is_if_the_others_start_after_25_to_40_s() {
+    let heights = [50, 60, 80].map(heights_to_reject);
+    assert!(heights.iter().all(|&it| it <= 150), "it has grown worse: {heights:?}");
+    assert!(heights.iter().all(|&it| it <= 110), "a rejection is late: {heights:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use lattice_api::{
     Source,
     client::Client,
-    wire::{ErrorCode, Event},
+    wire::{ErrorCode, Event, VerdictPage},
 };
 use lattice_protocol::{Anchor, Committee};
 
@@ -129,11 +129,10 @@ async fn a_pager_of_0_5_0_reads_all_of_a_continued_history() {
     for version in [5, 6] {
         let [_, new] = old_and_new(version, false).await;
         for from in 0..12 {
-            assert_eq!(
-                get(&new, &format!("/v1/verdicts?from={from}")).await.status(),
-                200,
-                "{from}"
-            );
+            let answer = get(&new, &format!("/v1/verdicts?from={from}")).await;
+            assert_eq!(answer.status(), 200, "{from}");
+            let page = answer.json::<VerdictPage>().await.unwrap();
+            assert_eq!((page.verdicts, page.next), (verdicts(from..12), 12));
         }
     }
 }

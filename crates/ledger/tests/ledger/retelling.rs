@@ -61,7 +61,7 @@ fn so_is_one_with_a_quorum_of_plain_reports() {
 /// The same stories, and those in which some of the rest send plain reports.
 #[test]
 fn a_dispute_of_protocol_5_is_retold_rightly_or_not_for_sure() {
-    let (mut mistaken, mut sure) = (0, 0);
+    let (mut mistaken, mut sure, mut doubted) = (0, 0, 0);
     for (readers, others) in (0..=7).flat_map(|it| (0..=7 - it).map(move |rest| (it, rest))) {
         for reading in [valid(400), overrun()] {
             for is_plain in [false, true] {
@@ -82,10 +82,26 @@ fn a_dispute_of_protocol_5_is_retold_rightly_or_not_for_sure() {
                     mistaken += usize::from(!is_right);
                 }
                 sure += usize::from(uncertain.is_empty());
+                doubted += uncertain.len();
             }
         }
     }
-    assert!(mistaken > 0 && sure > 0, "{mistaken} mistaken, and {sure} sure");
+    assert_eq!((sure, mistaken, doubted), (20, 128, 322));
+}
+
+/// Four read the block as bad, and the rest stay silent.
+#[test]
+#[should_panic(expected = "it is not retold for sure")]
+fn known_issue_a_dispute_of_protocol_5_is_retold_for_sure() {
+    let (net, verdict) = dispute_of_protocol_5(|block, rest| {
+        rest[..4].iter().map(|&by| read(by, block, overrun())).collect()
+    });
+    assert!(verdict.disputed);
+    let rules = net.ledger.rules();
+    let retold = Vec::from_iter(benchings(rules, &verdict).iter().map(|it| it.validator));
+    let benched = Vec::from_iter((0..11).filter(|&id| net.benched(id).is_some()));
+    let uncertain = uncertain_benchings(rules, &verdict);
+    assert_eq!((retold, uncertain), (benched, Vec::new()), "it is not retold for sure");
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Nodes that are away in mid-backlog, and then catch up on the log. Their store is slow but sound.
 
 use super::*;
-use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Absence {
