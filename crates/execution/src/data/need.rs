@@ -165,9 +165,7 @@ impl Need {
     }
 
     pub fn note_served(&mut self, served: &Turn, took_us: u64, is_of_its_shard: bool) {
-        let try_us = self.state.began_us();
-        if self.turn.wanted_us.is_some()
-            && self.turn.note_served(served, took_us, is_of_its_shard, try_us)
+        if self.turn.wanted_us.is_some() && self.turn.note_served(served, took_us, is_of_its_shard)
         {
             (self.own_errors, self.exhausted_us) = (0, None);
         }

@@ -28,12 +28,19 @@ enum Store {
     LackingAShard(u64),
     /// It hangs on shard 0, and serves the others in turn. Only shard 0's waits count.
     InTurnButForAShard(u64),
+    /// It serves in turn, but shard 0's requests take `lag_s` longer to reach it.
+    InTurnAfterALookup {
+        each_s: u64,
+        lag_s: u64,
+    },
     /// It serves in turn, a second each, and hangs on the third block of shard 0.
     JammedByOne,
     /// It is distant, but serves nothing while it hangs on that block.
     DistantUntilJammed(u64),
     /// Like [`Self::SharingALine`], but that is the most, and blocks have all sizes.
     SharingUnevenly(u64),
+    /// Like [`Self::SharingALine`], but shard 0's blocks need 2.25 times as long.
+    SharingWithALargerShard(u64),
     /// With the requests that it serves in a second, side by side or in turn.
     NarrowLine(u64),
     FewThreads(usize),
@@ -75,20 +82,28 @@ impl Store {
     }
 
     fn size_of(self, block: BlockRef) -> f64 {
-        let is_even = !matches!(self, Self::SharingUnevenly(_));
-        if is_even { 1.0 } else { (f64::from(block.digest.0[0]) + 1.0) / 256.0 }
+        match self {
+            Self::SharingUnevenly(_) => (f64::from(block.digest.0[0]) + 1.0) / 256.0,
+            Self::SharingWithALargerShard(_) if block.shard == 0 => 2.25,
+            _ => 1.0,
+        }
     }
 
     fn serve_for_a_second(self, requests: &mut [Request]) {
+        if let Self::InTurnAfterALookup { lag_s, .. } = self {
+            requests.sort_by_key(|it| it.began_s + if it.block.shard == 0 { lag_s } else { 0 });
+        }
         let count = requests.len() as u64;
         let (at_once, each_s) = match self {
             Self::Distant(each_s) | Self::FallingSilent(each_s) | Self::LackingAShard(each_s) => {
                 (usize::MAX, each_s as f64)
             }
-            Self::InTurn(each_s) | Self::InTurnButForAShard(each_s) => (1, each_s as f64),
-            Self::SharingALine(each_s) | Self::SharingUnevenly(each_s) => {
-                (usize::MAX, (each_s * count) as f64)
-            }
+            Self::InTurn(each_s)
+            | Self::InTurnButForAShard(each_s)
+            | Self::InTurnAfterALookup { each_s, .. } => (1, each_s as f64),
+            Self::SharingALine(each_s)
+            | Self::SharingUnevenly(each_s)
+            | Self::SharingWithALargerShard(each_s) => (usize::MAX, (each_s * count) as f64),
             Self::Hanging => (0, 0.0),
             Self::JammedByOne => {
                 (requests.iter().take(1).filter(|it| !self.hangs_on(it.block)).count(), 1.0)
@@ -456,20 +471,16 @@ fn known_issue_nor_of_a_line_that_needs_10_s_for_each() {
     assert!(paces_s.is_empty(), "good blocks are passed on: {paces_s:?}");
 }
 
-/// Shard 1 sends eight blocks, and shard 0 one `after_s` later.
-fn behind_a_backlog_s(store: Store, after_s: u64) -> u64 {
-    longest_wait_s(store, after_s + 1, |now_s| {
-        let burst = (0..8).filter(|_| now_s == 0).map(|slot| block(1, slot));
+/// Shard 1 sends `count` blocks, and shard 0 one `after_s` later.
+fn behind_a_backlog(store: Store, count: u32, after_s: u64) -> Ending {
+    play(Net::new(4, 1, 3), 0..4, store.into(), after_s + 1, |now_s| {
+        let burst = (0..count).filter(|_| now_s == 0).map(|slot| block(1, slot));
         burst.chain((now_s == after_s).then(|| block(0, 0))).collect()
     })
 }
 
-#[test]
-fn a_backlog_that_is_asked_for_later_does_not_delay_another_shards_rejection() {
-    for after_s in 0..20 {
-        let wait_s = behind_a_backlog_s(Store::InTurnButForAShard(25), after_s);
-        assert!(wait_s < 60, "{wait_s} s for a block that came after {after_s} s");
-    }
+fn behind_a_backlog_s(store: Store, after_s: u64) -> u64 {
+    behind_a_backlog(store, 8, after_s).longest_wait_if_right_s(store)
 }
 
 #[test]
@@ -480,13 +491,47 @@ fn a_good_block_behind_another_shards_backlog_gets_its_turn() {
     }
 }
 
-/// Until the backlog has been served, the node sees the same as in the test above.
+/// Fetches that waited for a place can begin after it, and still reach the store before it.
+#[test]
+fn so_it_does_if_its_request_is_slow_to_reach_the_store() {
+    for (each_s, after_s) in (10..=28).step_by(2).flat_map(|it| (0..40).map(move |s| (it, s))) {
+        behind_a_backlog_s(Store::InTurnAfterALookup { each_s, lag_s: 2 }, after_s);
+    }
+}
+
+/// Until the backlog has been served, the node sees the same as in the tests above.
 #[test]
 #[should_panic(expected = "a rejection is late")]
-fn known_issue_a_backlog_that_was_asked_for_earlier_delays_no_rejection_either() {
-    let wait_s = behind_a_backlog_s(Store::InTurnButForAShard(25), 25);
+fn known_issue_another_shards_backlog_delays_no_rejection() {
+    let waits_s = (0..30).map(|it| behind_a_backlog_s(Store::InTurnButForAShard(25), it));
+    let wait_s = waits_s.max().unwrap();
     assert!(wait_s < 180, "it has grown worse: {wait_s} s");
     assert!(wait_s < 60, "a rejection is late: {wait_s} s");
+}
+
+/// A later request that is served first looks like proof that the shards share no queue.
+#[test]
+#[should_panic(expected = "good blocks are passed on")]
+fn known_issue_a_request_that_a_later_one_overtakes_gets_its_turn() {
+    let stories = (1..=20).flat_map(|each_s| (0..40).map(move |after_s| (each_s, after_s)));
+    let wrong = stories.filter(|&(each_s, after_s)| {
+        let store = Store::InTurnAfterALookup { each_s, lag_s: 2 };
+        !behind_a_backlog(store, 5, after_s).passed_on.is_empty()
+    });
+    let count = wrong.count();
+    assert!(count <= 30, "it has grown worse: {count}");
+    assert!(count == 0, "good blocks are passed on in {count} stories");
+}
+
+#[test]
+#[should_panic(expected = "good blocks are passed on")]
+fn known_issue_so_does_a_block_that_smaller_ones_overtake_on_a_shared_line() {
+    let wrong = (0..40).filter(|&after_s| {
+        !behind_a_backlog(Store::SharingWithALargerShard(4), 8, after_s).passed_on.is_empty()
+    });
+    let count = wrong.count();
+    assert!(count <= 40, "it has grown worse: {count}");
+    assert!(count == 0, "good blocks are passed on in {count} stories");
 }
 
 #[test]

@@ -56,14 +56,8 @@ impl Turn {
         self.shares_us = ByLine::default();
     }
 
-    /// Says whether the `served` one was ahead of it. Its present try, if any, began at `try_us`.
-    pub fn note_served(
-        &mut self,
-        served: &Self,
-        took_us: u64,
-        is_of_its_shard: bool,
-        try_us: Option<u64>,
-    ) -> bool {
+    /// Says whether the `served` one was ahead of it.
+    pub fn note_served(&mut self, served: &Self, took_us: u64, is_of_its_shard: bool) -> bool {
         let lines = self.yardsticks.iter_mut().zip(served.shares_us);
         for (yardstick, share_us) in lines.skip(usize::from(!is_of_its_shard)) {
             // A much quicker one may only have been smaller.
@@ -72,12 +66,8 @@ impl Turn {
             }
         }
         let was_ahead = self.begun_us.is_none_or(|begun_us| served.wanted_us <= Some(begun_us));
-        // Another shard's block that was still waiting for a place would have queued behind this one.
-        let came_later =
-            !is_of_its_shard && try_us.is_some() && served.begun_us > try_us.max(self.begun_us);
-        if was_ahead && self.begun_us.is_some() && !came_later {
-            self.owed_us = DATA_DUE_US;
-        }
+        self.owed_us =
+            if was_ahead && self.begun_us.is_some() { DATA_DUE_US } else { self.owed_us };
         self.is_overtaken |= !was_ahead;
         self.is_overtaken_in_its_shard |= !was_ahead && is_of_its_shard;
         was_ahead
