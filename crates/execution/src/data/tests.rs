@@ -530,7 +530,7 @@ fn known_issue_so_does_a_block_that_smaller_ones_overtake_on_a_shared_line() {
         !behind_a_backlog(Store::SharingWithALargerShard(4), 8, after_s).passed_on.is_empty()
     });
     let count = wrong.count();
-    assert!(count <= 40, "it has grown worse: {count}");
+    assert!(count <= 9, "it has grown worse: {count}");
     assert!(count == 0, "good blocks are passed on in {count} stories");
 }
 

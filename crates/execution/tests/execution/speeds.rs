@@ -22,8 +22,11 @@ fn estimate_us(meter: impl Meter, true_us: u64) -> u64 {
 }
 
 fn reading(meter: impl Meter, true_us: u64) -> Reading {
-    let mut lane = Lane::at(Place::alone(), meter, Rules::default());
-    let duties = vec![duty(DutyKind::Check, 0, true_us)];
+    next_reading(&mut Lane::at(Place::alone(), meter, Rules::default()), 0, true_us)
+}
+
+fn next_reading(lane: &mut Lane<impl Meter>, slot: u32, true_us: u64) -> Reading {
+    let duties = vec![duty(DutyKind::Check, slot, true_us)];
     lane.observe(Agenda { duties, now_us: 60 * SECOND, ..Agenda::default() });
     loop {
         if let Some(Output::Reading(_, reading)) = lane.turn().expect("an answer").output {
@@ -353,7 +356,10 @@ fn known_issue_spells_of_a_few_probes_turn_no_reading() {
     }
 }
 
+const CHEAP: u32 = 1;
+
 /// A steady machine in virtual time, where a unit takes a microsecond and each call so many more.
+/// Only the calls of slot [`CHEAP`] cost nothing.
 struct DearCalls<const EVEN: bool>(u64);
 
 impl<const EVEN: bool> DearCalls<EVEN> {
@@ -363,19 +369,19 @@ impl<const EVEN: bool> DearCalls<EVEN> {
 }
 
 impl<const EVEN: bool> Executor for DearCalls<EVEN> {
-    type Run = ();
+    type Run = u64;
     const EVEN_UNITS: bool = EVEN;
 
-    fn begin(&mut self, _: &Block) -> Result<(), LocalError> {
+    fn begin(&mut self, block: &Block) -> Result<u64, LocalError> {
+        Ok(if block.slot == CHEAP { 0 } else { self.0 })
+    }
+
+    fn advance(&mut self, call_us: &mut u64, units: u64) -> Result<(), LocalError> {
+        NOW.set(NOW.get() + Duration::from_micros(*call_us + units));
         Ok(())
     }
 
-    fn advance(&mut self, (): &mut (), units: u64) -> Result<(), LocalError> {
-        NOW.set(NOW.get() + Duration::from_micros(self.0 + units));
-        Ok(())
-    }
-
-    fn result(&mut self, (): &()) -> HexBytes<32> {
+    fn result(&mut self, _: &u64) -> HexBytes<32> {
         HexBytes([0; 32])
     }
 
@@ -392,4 +398,19 @@ fn what_each_call_costs_does_not_make_a_good_block_endless() {
             assert!(is_good && it.estimate_us() >= 790_000, "calls of {call_us} µs: {it:?}");
         }
     }
+}
+
+/// Even units carry a call's cost from block to block, and measure it anew only in calls of one unit.
+#[test]
+#[should_panic(expected = "good blocks read too long")]
+fn known_issue_nor_does_it_after_a_block_with_cheap_calls() {
+    let wrong = Vec::from_iter((0..=2000).step_by(50).filter(|&call_us| {
+        let clock = Clock::Virtual(|| NOW.get());
+        let meter = Stopwatch::on(clock, DearCalls::<true>(call_us), CpuShare::FULL);
+        let mut lane = Lane::at(Place::alone(), meter, Rules::default());
+        let [_, dear] = [CHEAP, 2].map(|slot| next_reading(&mut lane, slot, GOOD_US));
+        dear.finding != Finding::Valid || dear.estimate_us() > 2_000_000
+    }));
+    assert!(wrong.len() <= 13, "it has grown worse: {wrong:?}");
+    assert!(wrong.is_empty(), "good blocks read too long with calls of {wrong:?} µs");
 }
