@@ -16,6 +16,8 @@ const LATEST_PASS_US: u64 = 20_000_000;
 pub(super) const LEAST_WAIT_US: u64 = 10_000_000;
 /// An error that comes sooner is an answer, and no time limit of the source's own.
 const SHORTEST_LIMIT_US: u64 = 2_000_000;
+/// By so much the log's time is behind in a healthy network.
+const LOG_LAG_US: u64 = 1_000_000;
 
 /// What the node's own troubles do to a fetch. None of that time is the source's.
 pub(super) enum Progress {
@@ -53,6 +55,8 @@ pub(super) struct Need {
     /// For how long the source has been tried. A block that only waits for a place is not missing.
     tried_us: Option<u64>,
     is_held_up: bool,
+    /// How much of the log's time the node has witnessed during its latest try.
+    witnessed_us: u64,
     /// Those since a fetch ahead of it was last served. A busy store may answer with errors.
     own_errors: u32,
     /// The source has ended its latest try before that had its share.
@@ -82,11 +86,20 @@ impl State {
 impl Need {
     /// With so many fetches under way.
     pub fn let_pass(&mut self, time_us: u64, under_way: ByLine<usize>) {
+        self.witnessed_us += time_us;
         let Some(tried_us) = self.tried_us.as_mut().filter(|_| !self.is_held_up) else { return };
         *tried_us += time_us;
         self.turn.owed_us = self.turn.owed_us.saturating_sub(time_us);
         if self.has_place() {
             self.turn.share(time_us, under_way);
+        }
+    }
+
+    /// A try that took `real_us` went on while the node was away or the log stood still. Without that time it
+    /// would seem to need little of its line, and the crowd behind it would be given too little.
+    pub fn share_unwitnessed_time(&mut self, real_us: u64, under_way: ByLine<usize>) {
+        if real_us > self.witnessed_us + LOG_LAG_US {
+            self.turn.share(real_us - self.witnessed_us, under_way);
         }
     }
 
@@ -140,7 +153,7 @@ impl Need {
         if !self.is_held_up {
             self.turn.begun_us.get_or_insert(now_us);
             self.tried_us.get_or_insert(0);
-            self.state = State::Fetching { began_us: now_us };
+            (self.state, self.witnessed_us) = (State::Fetching { began_us: now_us }, 0);
         }
         !self.is_held_up
     }

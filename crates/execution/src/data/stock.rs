@@ -140,10 +140,12 @@ impl Stock {
 
     pub fn note_fetch(&mut self, block: BlockRef, outcome: Result<(), String>, time_us: u64) {
         let need = self.needs.get_mut(&block).expect("a need stays while it has a place");
+        let under_way = self.places.taken(block.shard);
         let (state, shard) = (std::mem::take(&mut need.state), self.places.of(block.shard));
         let took_us = state.began_us().map(|began_us| self.now_us - began_us);
         match (outcome, took_us) {
             (Ok(()), _) => {
+                need.share_unwitnessed_time(time_us, under_way);
                 // A second fetch mostly finds the copy there, and shows no speed.
                 let (took_us, turn) = (took_us.filter(|_| !need.is_doubted), need.turn);
                 (need.state, need.is_doubted, self.drought) = (State::Held, false, <_>::default());

@@ -8,28 +8,35 @@ enum Absence {
     /// It still reaches its store.
     CutOff,
     Down,
+    /// As are all others, so the log stands still.
+    AllCutOff,
 }
 
 /// The log goes on without the node, which then sees every `step`-th of the heights that it has missed.
-fn assert_passes_on_none(store: Store, absence: Absence, away_s: Range<u64>, step: usize) {
+/// Gives the second in which it first passes on a block.
+fn first_pass_s(store: Store, absence: Absence, away_s: Range<u64>, step: usize) -> Option<u64> {
     let (mut net, mut planner) = (Net::new(4, 1, 3), Planner::default());
     let (mut stock, mut requests, mut served) = (Stock::new(0), Vec::<Request>::new(), Vec::new());
     let (mut unseen, mut real, mut lacking) = (Vec::new(), Duration::ZERO, 6);
     for now_s in 0..300 {
         let burst = (0..6).filter(|_| now_s == 0).map(|slot| Entry::Block(signed(block(0, slot))));
-        let effects = net.after(1_000_000, &Vec::from_iter(burst));
-        planner.follow(&net.ledger, &effects);
-        unseen.push((net.ledger.clone(), planner.agenda(&net.ledger, 0)));
+        let is_away = away_s.contains(&now_s);
+        if now_s == 0 || !is_away || absence != Absence::AllCutOff {
+            let effects = net.after(1_000_000, &Vec::from_iter(burst));
+            planner.follow(&net.ledger, &effects);
+            unseen.push((net.ledger.clone(), planner.agenda(&net.ledger, 0)));
+        }
         real += Duration::from_secs(1);
         store.serve_for_a_second(&mut requests);
         served.extend(requests.extract_if(.., |it| it.served >= 1.0));
-        let is_away = away_s.contains(&now_s);
         if is_away && absence == Absence::Down {
             (stock, requests, served, lacking) = (Stock::new(0), Vec::new(), Vec::new(), 6);
         }
-        if !is_away || absence == Absence::CutOff {
+        if !is_away || matches!(absence, Absence::CutOff | Absence::AllCutOff) {
             lacking -= served.len();
-            served.drain(..).for_each(|it| stock.note_fetch(it.block, Ok(()), 0));
+            for it in served.drain(..) {
+                stock.note_fetch(it.block, Ok(()), (now_s - it.began_s) * 1_000_000);
+            }
         }
         if is_away {
             continue;
@@ -39,16 +46,21 @@ fn assert_passes_on_none(store: Store, absence: Absence, away_s: Range<u64>, ste
             stock.follow(&ledger, agenda);
             for action in stock.actions() {
                 let Action::Fetch { block, .. } = action else {
-                    panic!("it gives up at {now_s} s: {store:?}, {absence:?} in {away_s:?}");
+                    return Some(now_s);
                 };
                 requests.push(Request { block: block.reference(), began_s: now_s, served: 0.0 });
             }
         }
         if lacking == 0 {
-            return;
+            return None;
         }
     }
     panic!("{lacking} blocks never come: {store:?}, {absence:?} in {away_s:?}");
+}
+
+fn assert_passes_on_none(store: Store, absence: Absence, away_s: Range<u64>, step: usize) {
+    let pass_s = first_pass_s(store, absence, away_s.clone(), step);
+    assert_eq!(pass_s, None, "it gives up: {store:?}, {absence:?} in {away_s:?}");
 }
 
 fn sweep(absence: Absence, lengths_s: &[u64]) {
@@ -74,4 +86,28 @@ fn nor_does_a_pause() {
 #[test]
 fn nor_does_a_cut_that_leaves_the_store_in_reach() {
     sweep(Absence::CutOff, &[5, 11, 20, 32, 60]);
+}
+
+/// The first fetch shows how much of the line the others need, though the log has not seen all of it.
+#[test]
+fn no_absence_makes_a_shared_line_look_quick() {
+    for absence in [Absence::Paused, Absence::CutOff, Absence::AllCutOff] {
+        for store in [8, 10, 14].map(Store::SharingALine) {
+            for (from_s, for_s) in (1..50).flat_map(|it| [5, 10, 14, 32].map(|s| (it, s))) {
+                assert_passes_on_none(store, absence, from_s..from_s + for_s, 1);
+            }
+        }
+    }
+}
+
+/// The time that it catches up on counts as a wait for places, so the crowd begins before the first answer.
+#[test]
+#[should_panic(expected = "good blocks are passed on")]
+fn known_issue_a_node_that_catches_up_on_a_backlog_does_not_swamp_its_line() {
+    let stories = [8, 10, 14].into_iter().flat_map(|it| [5, 10, 14, 32].map(|s| (it, s)));
+    let wrong = Vec::from_iter(stories.filter(|&(each_s, for_s)| {
+        first_pass_s(Store::SharingALine(each_s), Absence::Down, 0..for_s, 1).is_some()
+    }));
+    assert!(wrong.len() <= 5, "it has grown worse: {wrong:?}");
+    assert!(wrong.is_empty(), "good blocks are passed on: {wrong:?}");
 }
