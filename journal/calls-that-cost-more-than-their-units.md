@@ -23,3 +23,11 @@ Sizing by the time of `advance` alone would have left a dear `advance`, and was 
 **Cost.** Units of over 0.2 ms now run four to a call, so their slices have fewer chunks in which to find noise.
 
 **Left.** The calls' own time still counts as the block's, which the manual now says. `check-executor` does not time `state` or `fuel`.
+
+## After a block with cheap calls
+
+A tester (a model that wrote none of the code) showed that the fix is incomplete for even units, on three of three real networks. A block of 0.5 s with calls of 1.05 ms was rejected after one whose calls cost nothing.
+Even units carry the quickest call from block to block, and only a slice that runs unit by unit measures it anew. Calls that cost just under a sixteenth of a slice shrink to almost no work, but never to one unit.
+
+On the virtual clock, a block of 0.8 s then reads as over 2 s with calls of 0.65 to 1.25 ms. Up to 1 ms, the readings are about those of the row "Before", so the fix stays.
+No mend was tried: the manual asks for calls of microseconds, and a change to the stopwatch could not have had another tester before the release. `known_issue_nor_does_it_after_a_block_with_cheap_calls` bounds it at 13 of 41 costs.

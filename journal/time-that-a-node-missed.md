@@ -22,5 +22,6 @@ A node hurries no block that was logged before its latest absence.
 The tests that wind the log forward under a real `Fetcher` now tell it that as much real time has passed.
 
 **Cost.** A node that has been away gives a missing block its whole 30 s, which is up to 20 s more than a hurried one, and does not count the time that it missed. A pause of under 12 s can still count as the source's.
+That can [make a rejection late](restoring-the-fourth-reviews-checks.md#nodes-that-start-after-the-block).
 
 **Left.** The same tester found that a rotation drops a pass, after which the node fetches again. `known_issue_a_pass_that_a_rotation_drops…` bounds that at the node's end, with the duty taken away by the test.

@@ -56,12 +56,12 @@ A tester (a model that wrote none of the code) found the first, second and last 
 | After an outage of 45 s, good blocks were rejected | Excuses run on log time, so a broken try was never made anew | A try during which the log has stood still for 6 s ends at 30 s, as before (`timer.rs`) | `tries_that_an_outage_may_have_broken…` |
 | A quick shard undid the excuse of another's queue | Any later success counted as overtaking | Only the shard's own does | `a_quick_shard_does_not_show…` |
 | A slow store's outage cost 98 s | Blocks waited for the share of a fetch that had been nearly alone | [Undone](#silence-is-no-evidence) | That test, now expected to fail |
-| A missing block took 119 s beside another shard's slow backlog | Blocks that still waited for a place counted as ahead of it | Another shard's request renews its time only if it began no later than its own try | `a_backlog_that_is_asked_for_later…` |
+| A missing block took 119 s beside another shard's slow backlog | Blocks that still waited for a place counted as ahead of it | Another shard's request renews its time only if it began no later than its own try | None, since it is [undone](requests-out-of-order.md) |
 
 The table above was measured before these.
 
 The last fix took the tester's story from 121 s to 51 s in log time. Of 3,240 stories with two shards, 74 went from late to in time, none from right to wrong, and none from in time to late.
-384 of the 648 with a missing block stay late. Where the backlog was asked for first, the node sees the same as at a common store that serves in turn, where a pass would be wrong (`known_issue_a_backlog_that_was_asked_for_earlier…`).
+384 of the 648 with a missing block stay late. Where the backlog was asked for first, the node sees the same as at a common store that serves in turn, where a pass would be wrong (`known_issue_another_shards_backlog_delays…`).
 1,045 of the other 2,592 are wrong with and without it, all on shared lines.
 
 The tester's case then took 50 s on real nodes.
