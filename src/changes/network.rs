@@ -2,7 +2,6 @@
 
 use super::shown::{Fate, Shown};
 use crate::{
-    exit::Unavailable,
     genesis,
     keyring::KeyFiles,
     remote::{Remote, await_news, await_node, by_deadline, check_network, follow, persist, repeat},
@@ -29,8 +28,6 @@ use tokio::time::Instant;
 /// Each waits about a second for its height.
 const SENT_AT_ONCE: usize = 64;
 const SEAT_CHECKED_EVERY: Duration = Duration::from_secs(2);
-/// Behind a proxy, a leaver gives only some of the answers.
-const DEPARTURES_IN_A_ROW: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -74,14 +71,7 @@ impl Access {
             let time = humantime::format_duration(self.timeout);
             let stale =
                 format!("in {time} the node has not shown that it is up to date; ask another");
-            let opening = async {
-                tokio::select! {
-                    opened = Network::open(client, succession) => opened,
-                    era = await_departure(client) => bail!(Unavailable(format!(
-                        "the node has had no seat from era {era} on, and knows of no motions since; ask another"
-                    ))),
-                }
-            };
+            let opening = Network::open(client, succession);
             let mut network = by_deadline(client, (deadline, &stale), opening).await?;
             let late = format!("it was not done in {time}; the same command carries on from here");
             by_deadline(client, (deadline, &late), work(&mut network)).await
@@ -417,19 +407,6 @@ async fn await_leaving(client: &Client, known: u64) -> u64 {
         match client.status().await.map(|it| it.wait) {
             Ok(Some(Wait::Key { era })) if era > known => return era,
             _ => {}
-        }
-    }
-}
-
-/// Gives the node's era, once it keeps saying that its seat is vacant or another operator's.
-async fn await_departure(client: &Client) -> u64 {
-    let mut in_a_row = 0;
-    loop {
-        tokio::time::sleep(SEAT_CHECKED_EVERY).await;
-        match client.status().await.ok().filter(|it| it.departure.is_some()) {
-            Some(status) if in_a_row + 1 == DEPARTURES_IN_A_ROW => return status.era,
-            Some(_) => in_a_row += 1,
-            None => in_a_row = 0,
         }
     }
 }
