@@ -4,7 +4,6 @@ import copy
 import io
 import itertools
 import json
-import random
 import tempfile
 import unittest
 from email.message import Message
@@ -177,12 +176,13 @@ class VectorTest(unittest.TestCase):
 class ProxyTest(unittest.TestCase):
     """A proxy takes its backends in turn, and all but one are away."""
 
-    def verdict_through(self, backends: int, sound: int) -> client.Json:
-        turns, is_logged = itertools.cycle(range(backends)), False
+    def wait_through(self, backends: int, sound: int, lost_s: float) -> float:
+        turns, is_logged, now = itertools.cycle(range(backends)), False, 0.0
 
         def request(_url: str, body: client.Json | None = None) -> client.Json | None:
-            nonlocal is_logged
+            nonlocal is_logged, now
             if next(turns) != sound:
+                now += lost_s
                 return None
             if body:
                 is_logged = True
@@ -192,16 +192,28 @@ class ProxyTest(unittest.TestCase):
         with (
             mock.patch("client.request", request),
             mock.patch("time.sleep"),
-            mock.patch("time.monotonic", side_effect=itertools.count()),
+            mock.patch("time.monotonic", lambda: now),
         ):
-            return client.await_verdict("", VECTORS["block"]["json"])
+            self.assertEqual(client.await_verdict("", VECTORS["block"]["json"]), VECTORS["verdict"])
+        return now
 
     def test_the_block_reaches_the_sound_one_wherever_its_turn_is(self) -> None:
-        random.seed(1)
         for backends in range(2, 7):
             for sound in range(backends):
                 with self.subTest(backends=backends, sound=sound):
-                    self.assertEqual(self.verdict_through(backends, sound), VECTORS["verdict"])
+                    self.assertLess(self.wait_through(backends, sound, lost_s=5), 60)
+
+    def test_one_that_hangs_costs_two_timeouts_at_most(self) -> None:
+        for sound in (0, 1) * 20:
+            self.assertLessEqual(self.wait_through(2, sound, lost_s=15), 30)
+
+    def test_a_node_that_takes_no_blocks_still_gives_its_verdict(self) -> None:
+        with (
+            mock.patch("client.request", lambda _, body=None: None if body else VECTORS["verdict"]),
+            mock.patch("time.sleep"),
+            mock.patch("time.monotonic", side_effect=itertools.count()),
+        ):
+            self.assertEqual(client.await_verdict("", VECTORS["block"]["json"]), VECTORS["verdict"])
 
 
 class SharedFolderTest(unittest.TestCase):

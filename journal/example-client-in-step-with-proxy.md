@@ -4,9 +4,11 @@
 
 **Cause.** Each turn made two requests, so all 17 submissions went to the bad node and all 17 reads to the sound one. The Rust `submit` had the same mistake and was mended; we had not looked for it here.
 
-**Fix.** Until the block is logged, a turn also reads the verdict only by the toss of a coin. Any fixed pattern is in step with some number of backends.
-Not reading at all until then would fail on a follower that has the verdict but cannot forward.
+**First fix, which fell short.** Until the block was logged, a turn also read the verdict only by the toss of a coin. The tester's script then passed. But a paused node costs 15 s a request, and a second
+tester ran 96 clients: 19 took over 60 s, and one gave up.
 
-**Test.** `ProxyTest` takes 2 to 6 backends, with the sound one at each place. Six of its 20 cases failed before. The tester's script now gets its verdict, after 6 s beside a cut-off node and about 30 s beside a paused one (one run each).
+**Fix.** The client only submits until the block is logged, so each try goes to the proxy's next node. After 45 s it reads as well, for a follower that has the verdict but cannot forward.
 
-**Cost.** A block that is final but cannot be submitted again is read half a second later, on average.
+**Test.** `ProxyTest` takes 2 to 6 backends, with the sound one at each place. Six of its 20 cases failed at first, and `test_one_that_hangs…` failed with the coin.
+
+**Cost.** A final block's verdict comes 45 s later from a node that takes no blocks.

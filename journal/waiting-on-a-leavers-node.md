@@ -14,10 +14,20 @@ and strikes the motions that they make from its last list. Serving the leaver's 
 
 **What is left.** A leaver cannot know the fate of later motions. A command that waits for one, or begins after the seat has gone, exits 3 at its timeout, with the node's warning.
 
-## A command that begins after the seat has gone
+## The status took the sound node's turn
 
-It waited five minutes for a list that the node never serves. Now five statuses in a row that name a departure end it, with exit code 3 and the advice to ask another node. One would not do, since a proxy may have other nodes.
+**Found by** a tester (a model that wrote none of the code). Behind nginx with one of two validators paused, the command ended after 65 or 95 s, for a change that was in force after 23 s.
 
-Exit code 0 would be a guess: other motions may have been approved since.
+**Cause.** An overdue request is sent again after 3 s, so that a proxy gives it to its next node. But the status was read every 2 s, and took that turn. Both copies went to the paused node.
 
-**Test.** `a_command_that_begins_after_the_seat_has_gone…` failed without the fix.
+**Fix.** The status is read after 15 s, by when a poll and its copies have ended. **Cost:** a leaver's node is noticed 13 s later.
+
+**Test.** `nor_does_it_if_every_other_request_hangs` ran out of its 30 s before.
+
+## A command that begins after the seat has gone (open)
+
+It waits for its whole timeout, five minutes by default, and then advises another node. Exit code 0 would be a guess: other motions may have been approved since.
+
+We let five statuses in a row that name a departure end it (`da4ed4bc`), and undid that, since the same tester broke it twice. nginx avoids a backend for 10 s after a restart, so all five
+came from a leaver and ended a command that would have worked. And those reads took the sound node's turns too, so beside a paused node every change command took 60 to 106 s, and not 21 s.
+The test is `known_issue_a_command_that_begins_after…`.

@@ -341,6 +341,19 @@ async fn a_leaver_s_own_node_tells_a_waiting_command_that_the_seat_is_gone() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "has waited for its whole timeout")]
+async fn known_issue_a_command_that_begins_after_the_seat_has_gone_is_sent_to_another_node() {
+    let homes = Homes::started();
+    homes.decide(1).await;
+    let _newcomer = Running(offer_the_last_seat(&homes).spawn().unwrap());
+    homes.until(3, async |api| api.status().await.ok()?.departure.map(|_| true)).await;
+    let pending = format!("pending --wait --timeout 20s --node {}", homes.address(3));
+    let said = homes.folder.run(&pending, 3);
+    assert!(said.contains("ask another"), "{said}");
+    assert!(!said.contains("in 20s"), "it has waited for its whole timeout");
+}
+
+#[tokio::test]
 async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
     let mut homes = Homes::started();
     homes.decide(1).await;

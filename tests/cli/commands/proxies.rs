@@ -223,3 +223,31 @@ fn a_wait_for_a_change_does_not_stay_in_step_with_the_proxy() {
         folder().says(&format!("pending --wait --timeout 20s {proxy}"), 0, "Nothing is pending");
     }
 }
+
+/// One of two nodes is paused once the motion has been listed, and the other makes the change.
+#[test]
+fn nor_does_it_if_every_other_request_hangs() {
+    let changes = vec![Change::Address { validator: 2, address: "127.0.0.1:1".into() }];
+    let motion = Motion { validator: 3, serial: 0, changes: changes.clone() };
+    let passed = json!([{"id": motion.id(), "motion": motion, "stage": "passed", "height": 64}]);
+    let made = json!({"handovers": [first_handover(changes)], "next": 1, "total": 1});
+    let (turns_since_listed, lists) = (Cell::new(0), Cell::new(0));
+    let proxy = node_by_target(move |target, _| match path_of(target) {
+        "/v1/motions" if lists.get() < 2 => {
+            lists.update(|it| it + 1);
+            Some((200, motions(passed.clone())))
+        }
+        _ if lists.get() < 2 => None,
+        _ if turns_since_listed.replace(turns_since_listed.get() + 1) % 2 == 0 => {
+            Some((LOST, Value::Null))
+        }
+        "/v1/motions" => {
+            let mut page = motions(json!([]));
+            (page["height"], page["era"]) = (70.into(), 1.into());
+            Some((200, page))
+        }
+        "/v1/handovers" if target.ends_with("from=0") => Some((200, made.clone())),
+        _ => None,
+    });
+    folder().says(&format!("pending --wait --timeout 30s {proxy}"), 0, "Nothing is pending");
+}
