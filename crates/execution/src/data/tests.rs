@@ -519,19 +519,55 @@ fn known_issue_a_request_that_a_later_one_overtakes_gets_its_turn() {
         !behind_a_backlog(store, 5, after_s).passed_on.is_empty()
     });
     let count = wrong.count();
-    assert!(count <= 30, "it has grown worse: {count}");
+    assert!(count <= 13, "it has grown worse: {count}");
     assert!(count == 0, "good blocks are passed on in {count} stories");
+}
+
+/// The stories, of 40, in which a larger block is passed on beside another shard's backlog.
+fn wrong_beside_smaller_blocks(each_s: u64) -> usize {
+    let store = Store::SharingWithALargerShard(each_s);
+    (0..40).filter(|&after_s| !behind_a_backlog(store, 8, after_s).passed_on.is_empty()).count()
+}
+
+#[test]
+fn a_block_that_smaller_ones_overtake_on_a_shared_line_gets_its_share() {
+    assert_eq!([1, 2, 3, 4].map(wrong_beside_smaller_blocks), [0; 4]);
 }
 
 #[test]
 #[should_panic(expected = "good blocks are passed on")]
-fn known_issue_so_does_a_block_that_smaller_ones_overtake_on_a_shared_line() {
-    let wrong = (0..40).filter(|&after_s| {
-        !behind_a_backlog(Store::SharingWithALargerShard(4), 8, after_s).passed_on.is_empty()
-    });
-    let count = wrong.count();
-    assert!(count <= 9, "it has grown worse: {count}");
+fn known_issue_so_does_a_larger_block_on_a_slower_line() {
+    let count = [5, 6, 8].map(wrong_beside_smaller_blocks).iter().sum::<usize>();
+    assert!(count <= 10, "it has grown worse: {count}");
     assert!(count == 0, "good blocks are passed on in {count} stories");
+}
+
+/// Shard 1 sends a block every 6 s, and shard 0 one that is missing.
+fn beside_a_stream_s(store: Store) -> u64 {
+    let waits_s = (20..32).map(|at_s| {
+        longest_wait_s(store, 150, |now_s| {
+            let other = now_s.is_multiple_of(6).then(|| block(1, now_s as u32 / 6));
+            other.into_iter().chain((now_s == at_s).then(|| block(0, 0))).collect()
+        })
+    });
+    waits_s.max().unwrap()
+}
+
+#[test]
+fn a_missing_block_keeps_its_minute_beside_another_shards_stream() {
+    let distant = [1, 8, 22].map(Store::LackingAShard);
+    for store in distant.into_iter().chain([1, 5, 8].map(Store::InTurnButForAShard)) {
+        let wait_s = beside_a_stream_s(store);
+        assert!(wait_s < 60, "{store:?}: {wait_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_so_it_does_if_that_stream_overloads_its_store() {
+    let waits_s = [12, 16, 22].map(|it| beside_a_stream_s(Store::InTurnButForAShard(it)));
+    assert!(waits_s.iter().all(|&it| it < 200), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&it| it < 60), "a rejection is late: {waits_s:?}");
 }
 
 #[test]
