@@ -9,6 +9,7 @@
 **Fix.** If a successful fetch took over 1 s more than its node witnessed, the rest counts as its share too (`Need::share_unwitnessed_time`).
 
 **Test.** `no_absence_makes_a_shared_line_look_quick` sweeps the moment and length of a pause, a cut and an outage of all. Without the fix, 88 of its 1,764 stories had a pass. With it none has.
+The tester's outage, and its pause of all nodes, then had no pass on real nodes, in one run each. No tester has tried the fix.
 
 **Cost.** A fetch that ended during a pause counts as long as the pause. If the store then hangs, the blocks that were waiting each get up to 30 s of their line, and are rejected later. I have not measured that.
 

@@ -5,7 +5,7 @@
 | | How it showed | Cause | Outcome |
 |---|---|---|---|
 | 1 | A store serves in turn, 14 s each. One shard's request took 1.5 s longer to reach it, and fell behind four of another's. Its block was rejected at 50 s | [A new rule](turns-at-a-store.md) (`5826377f`) assumed that requests arrive in the order in which their fetches began | That rule is undone |
-| 2 | On a shared line, a block that needs 9 s was rejected at 31 s, beside another shard's eight of 4 s. The build before that rule did the same | A block that was wanted later finished first, and `is_left_behind` takes that for proof that the shards share nothing | Open |
+| 2 | On a shared line, a block that needs 9 s was rejected at 31 s, beside another shard's eight of 4 s. The build before that rule did the same | A block that was wanted later finished first, and `is_left_behind` took that for proof that the shards share nothing | That rule is deleted |
 
 ## The undoing
 
@@ -19,14 +19,25 @@ These are the stories, of 1,120, in which a good block is passed on. They run in
 A margin for the lag would only move the boundary, and was not built. `so_it_does_if_its_request_is_slow_to_reach_the_store` sweeps stories of the first column that the rule got wrong.
 
 **Cost.** A missing block that comes in the first 20 s of another shard's backlog of 25 s each was rejected within 55 s, and now waits up to 172 s again.
-The test of that has joined `known_issue_another_shards_backlog_delays_no_rejection`, whose bound stays at 180 s.
+Its test has joined `known_issue_another_shards_backlog_delays_no_rejection`, whose bound stays at 180 s.
+
+## The deletion
+
+The rule let a block that another shard's had overtaken go without its turn, and with 110% of a share. I had expected that a hanging shard's blocks would be late without it. On a store that keeps up, they are not.
+
+| In log time | With the rule | With its waiver only from 50 s | Without it |
+|---|---|---|---|
+| Wrong stories of 280, with a block of 2.25 times the size | 54 | 23 | 10 |
+| Wrong stories of 800, with a lag of 2 s behind five blocks | 30 | 23 | 13 |
+| A missing block among 40 shards, on a store of 1 to 28 s | 51 to 55 s | 51 to 60 s | 51 to 59 s |
+| One beside a stream, on a store of 1 to 22 s | 31 s | 32 to 51 s | 32 to 53 s |
+| One beside a block every 6 s, on a store that serves in turn at 12, 16 and 22 s | 49, 73, 109 s | 51, 73, 109 s | 94, 120, 193 s |
+
+**Cost.** It is the last two rows. We took the last column, since a wrong verdict is worse than a late one. `known_issue_so_it_does_if_that_stream…` bounds the last row at 200 s.
+
+**Tests.** `a_block_that_smaller_ones_overtake…` had 9 wrong stories with the rule. Both of the tester's cases then had no pass on real nodes, in one run each. No tester has tried either change.
 
 ## What is left
 
-The row "Without" is older than the rule, and the tester saw one such case on the earlier build too. I take it for the cause of 2, but have not traced it.
-Without `is_left_behind`, other shards' successes would keep a hanging shard's blocks waiting, so it has no sure mend. None was tried.
-
-| Expected failure | Bound |
-|---|---|
-| `a_request_that_a_later_one_overtakes…` | 30 of 800 stories |
-| `so_does_a_block_that_smaller_ones…` | 9 of 40 |
+The last column's wrong stories are `known_issue_so_does_a_larger_block…` and `known_issue_a_request_that_a_later_one_overtakes…`, with those counts as bounds. I have not traced them.
+The tester also saw a good block rejected in some runs after a crash of the source had reordered its requests, on the earlier build too. Four such runs had no rejection after these changes. That lead has no test.
