@@ -4,6 +4,7 @@ import copy
 import io
 import itertools
 import json
+import random
 import tempfile
 import unittest
 from email.message import Message
@@ -176,12 +177,15 @@ class VectorTest(unittest.TestCase):
 class ProxyTest(unittest.TestCase):
     """A proxy takes its backends in turn, and all but one are away."""
 
-    def wait_through(self, backends: int, sound: int, lost_s: float) -> float:
+    def setUp(self) -> None:
+        random.seed(1)
+
+    def wait_through(self, backends: int, sound: int, lost_s: float, away_s: float = 0) -> float:
         turns, is_logged, now = itertools.cycle(range(backends)), False, 0.0
 
         def request(_url: str, body: client.Json | None = None) -> client.Json | None:
             nonlocal is_logged, now
-            if next(turns) != sound:
+            if next(turns) != sound or now < away_s:
                 now += lost_s
                 return None
             if body:
@@ -206,6 +210,10 @@ class ProxyTest(unittest.TestCase):
     def test_one_that_hangs_costs_two_timeouts_at_most(self) -> None:
         for sound in (0, 1) * 20:
             self.assertLessEqual(self.wait_through(2, sound, lost_s=15), 30)
+
+    def test_the_sound_one_may_be_away_for_most_of_a_minute(self) -> None:
+        for sound in (0, 1):
+            self.assertLess(self.wait_through(2, sound, lost_s=1, away_s=50), 70)
 
     def test_a_node_that_takes_no_blocks_still_gives_its_verdict(self) -> None:
         with (

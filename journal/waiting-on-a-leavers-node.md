@@ -14,15 +14,16 @@ and strikes the motions that they make from its last list. Serving the leaver's 
 
 **What is left.** A leaver cannot know the fate of later motions. A command that waits for one, or begins after the seat has gone, exits 3 at its timeout, with the node's warning.
 
-## The status took the sound node's turn
+## The status takes the sound node's turn (open)
 
 **Found by** a tester (a model that wrote none of the code). Behind nginx with one of two validators paused, the command ended after 65 or 95 s, for a change that was in force after 23 s.
 
 **Cause.** An overdue request is sent again after 3 s, so that a proxy gives it to its next node. But the status was read every 2 s, and took that turn. Both copies went to the paused node.
 
-**Fix.** The status is read after 15 s, by when a poll and its copies have ended. **Cost:** a leaver's node is noticed 13 s later.
+**A fix that was undone** (`f2cc2a0c`). Reading the status only after 15 s brought that down to 31 to 35 s. But another tester showed two worse things. With three backends, of which two hang, a request and its copy
+time out just as the status is due, so it took the sound node's turn for good. And a leaver that was stopped as soon as it said that this was safe was never noticed.
 
-**Test.** `nor_does_it_if_every_other_request_hangs` ran out of its 30 s before.
+**Left to try.** Read the status only after a 503, and never beside a request that is under way. The test is `known_issue_nor_does_it_if_every_other_request_hangs`.
 
 ## A command that begins after the seat has gone (open)
 

@@ -27,9 +27,7 @@ use tokio::time::Instant;
 
 /// Each waits about a second for its height.
 const SENT_AT_ONCE: usize = 64;
-/// Longer than a poll whose requests each need their second copy. Behind a proxy with a node that hangs,
-/// this request would take the turn that such a copy needs.
-const SEAT_CHECKED_EVERY: Duration = Duration::from_secs(15);
+const SEAT_CHECKED_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Access {
