@@ -13,7 +13,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 6 | A witness joins the laggards and votes for the rival | Mended | `drafts.md`, by its sweeps |
 | 7 | One lost folder beside a mounted record forks | Mended | For up to 24 eras: `ends-of-eras-in-the-record.md` |
 | 8 | A witness at an unknown address needs over 3 s | Mended | It needs a second: the same entry |
-| 9 | A flood of strangers keeps such a witness unheard | Open | True by reading. Not run |
+| 9 | A flood of strangers keeps such a witness unheard | Partly mended | Unless keys have changed: `credentials-in-a-flood.md` |
 | 10 | Fewer than `q` seats may have the history | No loss found | Mostly by reading: `leads-on-recovery.md` |
 | 11 | Old verdicts split over two generations of leavers | No bug now | `leads-on-recovery.md` |
 | 12 | Damage to the last batch passes for a torn write | Partly mended | Continuing refuses such a folder: `leads-on-recovery.md` |
@@ -47,7 +47,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 40 | A data source ends its node | Mended | `source-that-ended-its-node.md` |
 | 41 | A full output pipe hangs an executor | Mended | `children-that-outlived-their-node.md` |
 | 42 | A rough switch made 123 of 201 blocks late | Not reproduced | Its cause is unknown: `rolling-upgrades.md` |
-| 43 | `chaos` on 900 took 76.8 s | Not tried |  |
+| 43 | `chaos` on 900 took 76.8 s | Not reproduced | In few runs: `last-runs-for-0.6.0.md` |
 | 44 | `large-storm`'s waits rose each minute | Not reproduced | In 12 simulated minutes: `lateness-by-arithmetic.md` |
 | 45 | 100 overlong blocks a minute among 90 are late | Partly mended | 3 of 96 seeds were late: `lateness-by-arithmetic.md` |
 | 46 | A block that splits `f` against `f` waits five minutes | Open | A fix was undone: `tie-near-twice-the-limit.md` |
@@ -64,7 +64,7 @@ A reviewer (a model that wrote none of the code) collected these from the journa
 | 57 | Leavers' reports are too shallow to refute backers | Mended | `a-blocks-judges.md` |
 | 58 | No one is slashed on a block of about 2 s, or one that hangs | Open | `lies-that-cost-no-stake.md` |
 | 59 | No check ran one test of 900 links | Mended | The filter of `links-900` |
-| 60 | `checker` and `resizing` were late on a crowded host | Open | Both failed again at a load of up to 400 on 32 cores. In `resizing`, leavers' open reports put a vacating off for over 120 s. Not run on a quiet host |
+| 60 | `checker` and `resizing` were late on a crowded host | Open | Both failed again at a load of up to 400 on 32 cores. In `resizing`, leavers' open reports put a vacating off for over 120 s. Both pass on a quiet host |
 | 61 | The pages' tests were loosened | Mended | They hid a wrong receipt: `counted-report-told-late.md` |
 | 62 | The censors' seed 0 was given 96 s | Open | Strict again, and expected to fail. An attempt failed: `leaders-in-turns.md` |
 | 63 | Seeds 295 and 7039 have under a second to spare | Open | They now wait 58.9 s and 47.1 s, so 295 is still close |

@@ -83,3 +83,16 @@ Things to try: fewer volunteers while a term is already being collected, and no 
 - A start of all 900 behind the one root took over 90 s with the first version of the fix. Its questions alone are millions of packets. I did not run that again.
 - The usual 100,000 drops come mostly from soundings' trains, which are meant to overflow. Behind the root they also mislead: a few nodes measured 5 or 240 Mbit/s, and after a pause a tenth measured under 30.
   The scenario's delay lets overdue datagrams go at once, which adds to that. It halted nothing, and I left it.
+
+## It needs no pause on a busy host
+
+On `7ddb8595` we ran the reviewer's command beside two small test networks and a build, on 32 cores. The reviewer had asked for an idle host, so these are no test of that case. But all three halted.
+
+| Seed | Verdicts of 334 | Packets dropped | Host busy |
+|---|---|---|---|
+| 7177 | 10 | 1,439,144 | 56% |
+| 9201 | 94 | 325,555 | 63% |
+| 9202 | 45 | 614,763 | Not noted |
+
+In each, a block had waited about 100 s when the run was ended. Syncs took 1 to 3 ms, and two of the runs relayed over ten datagrams a second from each sampled node, as in the first report.
+So holding back in a crowd has not closed this bug. On an idle host, seed 7177 held on `ff871985`, with a longest wait of 34.4 s.
