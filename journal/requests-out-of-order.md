@@ -35,7 +35,26 @@ The rule let a block that another shard's had overtaken go without its turn, and
 
 **Cost.** It is the last two rows. We took the last column, since a wrong verdict is worse than a late one. `known_issue_so_it_does_if_that_stream…` bounds the last row at 200 s.
 
-**Tests.** `a_block_that_smaller_ones_overtake…` had 9 wrong stories with the rule. Both of the tester's cases then had no pass on real nodes, in one run each. No tester has tried either change.
+**Tests.** `a_block_that_smaller_ones_overtake…` had 9 wrong stories with the rule. Both of the tester's cases then had no pass on real nodes, in one run each. A second tester's runs of them had none either.
+
+## What else the deletion cost
+
+**Found by** a tester (a model that wrote none of the code), on four real nodes. A missing block's store answered 504 after 6 to 15 s, while other shards kept fetching for 4 to 10 s each.
+The block had no verdict when the three runs were stopped, at 183 to 243 s. With the rule it took 31 s. Good blocks behind several such blocks had waited up to 181 s, and took 2 to 7 s with the rule.
+
+| In log time, beside two shards that fetch for ten minutes | With the rule | Without it |
+|---|---|---|
+| One missing block, in 15 stories | Under 60 s | Up to 300 s |
+| Stories of 50, with 1 to 8 missing blocks and then 10 good ones, in which a block waits 300 s or more | 15 | 38, up to 619 s |
+| Stories of 48, with those 18 blocks in one burst, in which a good block is rejected | 0 | 13 |
+
+So the deletion does not only delay. Only B7 ends the longest waits: the ledger rejects a block as `unchecked` after five minutes without an answer, and a good one that has had no place goes the same way. No run on real nodes lasted that long.
+
+**Cause,** from the code. Each failed try has had under 200% of another shard's share, so `Need::note_error` takes it as cut short. That drops its shares and puts it at the back of the queue, where the others' successes renew its time and clear its errors.
+Its shard also counts as swamped and has one place, for which `Stock::begin` puts such blocks first.
+
+**Left to try.** Limit how often other shards' fetches can excuse one block's failed tries, and give a block that has had no try the place before one that has failed repeatedly. Neither was built.
+The rule stays deleted, since it rejected good blocks where no data was missing. `known_issue_a_missing_block_whose_tries_time_out…` and `known_issue_good_blocks_behind_such_missing_ones…` bound the first and last rows. Both have the right outcome with the rule.
 
 ## What is left
 

@@ -26,6 +26,8 @@ enum Store {
     Hanging,
     /// It hangs on shard 0, and is distant for the others.
     LackingAShard(u64),
+    /// The same, but only on that shard's first eight slots.
+    LackingEightBlocks(u64),
     /// It hangs on shard 0, and serves the others in turn. Only shard 0's waits count.
     InTurnButForAShard(u64),
     /// It serves in turn, but shard 0's requests take `lag_s` longer to reach it.
@@ -78,6 +80,7 @@ impl Store {
             || matches!(
                 (self, block.shard, block.slot),
                 (Self::JammedByOne | Self::DistantUntilJammed(_), 0, 2)
+                    | (Self::LackingEightBlocks(_), 0, ..8)
             )
     }
 
@@ -95,9 +98,10 @@ impl Store {
         }
         let count = requests.len() as u64;
         let (at_once, each_s) = match self {
-            Self::Distant(each_s) | Self::FallingSilent(each_s) | Self::LackingAShard(each_s) => {
-                (usize::MAX, each_s as f64)
-            }
+            Self::Distant(each_s)
+            | Self::FallingSilent(each_s)
+            | Self::LackingAShard(each_s)
+            | Self::LackingEightBlocks(each_s) => (usize::MAX, each_s as f64),
             Self::InTurn(each_s)
             | Self::InTurnButForAShard(each_s)
             | Self::InTurnAfterALookup { each_s, .. } => (1, each_s as f64),
@@ -130,6 +134,8 @@ struct Ending {
     longest_wait_s: u64,
     /// The good blocks on which any validator has passed.
     passed_on: BTreeSet<BlockRef>,
+    /// With no pass. On any store but [`Store::LackingEightBlocks`], that fails the story at once.
+    has_given_up_a_good_block: bool,
 }
 
 impl Ending {
@@ -152,18 +158,35 @@ fn longest_wait_s(
 }
 
 fn play(
+    net: Net,
+    living: Range<ValidatorId>,
+    source: Source,
+    seconds: u64,
+    blocks: impl Fn(u64) -> Vec<Block>,
+) -> Ending {
+    play_with_a_pause(net, living, source, seconds, 0..0, blocks)
+}
+
+/// During `pause_s`, all nodes and the log stand still, and only the store goes on.
+fn play_with_a_pause(
     mut net: Net,
     living: Range<ValidatorId>,
     Source { store, limit_s }: Source,
     seconds: u64,
+    pause_s: Range<u64>,
     blocks: impl Fn(u64) -> Vec<Block>,
 ) -> Ending {
     let mut planner = Planner::default();
     let mut entries = Vec::new();
     let mut validators = Vec::from_iter(living.map(|id| (id, Stock::new(id), Vec::new())));
     let (mut open, mut longest_s, mut passed_on) = (Vec::new(), 0, BTreeSet::new());
+    let mut has_given_up_a_good_block = false;
     for now_s in 0..2000 {
         open.extend(blocks(now_s).into_iter().filter(|_| now_s < seconds).map(|it| (it, now_s)));
+        if pause_s.contains(&now_s) {
+            validators.iter_mut().for_each(|(_, _, requests)| store.serve_for_a_second(requests));
+            continue;
+        }
         let waited =
             open.iter().map(|&(block, since_s)| (signed(block), (now_s - since_s) * 1_000_000));
         let mut pool = Pool::default();
@@ -177,20 +200,23 @@ fn play(
             let is_accepted = verdict.decision == Decision::Accept;
             let is_lacking =
                 store.hangs_on(verdict.block()) || passed_on.contains(&verdict.block());
-            assert!(is_accepted || is_lacking, "{store:?}: {verdict:?}");
+            if !is_accepted && !is_lacking {
+                assert!(matches!(store, Store::LackingEightBlocks(_)), "{store:?}: {verdict:?}");
+                has_given_up_a_good_block = true;
+            }
             let is_it = |it: &mut (Block, u64)| it.0.reference() == verdict.block();
             let wait_s = now_s - open.extract_if(.., is_it).next().unwrap().1;
             let is_backlog = is_accepted && matches!(store, Store::InTurnButForAShard(_));
             longest_s = longest_s.max(if is_backlog { 0 } else { wait_s });
         }
         if open.is_empty() && now_s >= seconds {
-            return Ending { longest_wait_s: longest_s, passed_on };
+            return Ending { longest_wait_s: longest_s, passed_on, has_given_up_a_good_block };
         }
         for (id, stock, requests) in &mut validators {
             stock.follow(&net.ledger, planner.agenda(&net.ledger, *id));
             store.serve_for_a_second(requests);
             for ended in requests.extract_if(.., |it| it.served >= 1.0) {
-                stock.note_fetch(ended.block, Ok(()), 0);
+                stock.note_fetch(ended.block, Ok(()), (now_s - ended.began_s) * 1_000_000);
             }
             requests.retain(|it| {
                 let age_s = now_s - it.began_s;
@@ -568,6 +594,51 @@ fn known_issue_so_it_does_if_that_stream_overloads_its_store() {
     let waits_s = [12, 16, 22].map(|it| beside_a_stream_s(Store::InTurnButForAShard(it)));
     assert!(waits_s.iter().all(|&it| it < 200), "it has grown worse: {waits_s:?}");
     assert!(waits_s.iter().all(|&it| it < 60), "a rejection is late: {waits_s:?}");
+}
+
+/// Shards 1 and 2 each send a block every 6 s.
+fn of_two_streams(now_s: u64) -> Option<Block> {
+    now_s.is_multiple_of(3).then(|| block(1 + (now_s / 3 % 2) as u16, now_s as u32 / 6))
+}
+
+/// They go on for ten minutes, and shard 0 sends one that is missing.
+fn timing_out_beside_streams_s(each_s: u64, limit_s: u64, at_s: u64) -> u64 {
+    longest_wait_s(Source { store: Store::LackingAShard(each_s), limit_s }, 600, |now_s| {
+        of_two_streams(now_s).into_iter().chain((now_s == at_s).then(|| block(0, 0))).collect()
+    })
+}
+
+/// Each failed try seems cut short by the others, and the next begins at the back of their queue. That need
+/// not end while they go on, so the bound is the ledger's, which gives the block up after five minutes (B7).
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_a_missing_block_whose_tries_time_out_keeps_its_minute_beside_streams() {
+    let waits_s = [(4, 6), (6, 8), (8, 10), (10, 12), (10, 15)].map(|(each_s, limit_s)| {
+        (17..20).map(|at_s| timing_out_beside_streams_s(each_s, limit_s, at_s)).max().unwrap()
+    });
+    assert!(waits_s.iter().all(|&it| it <= 300), "it has grown worse: {waits_s:?}");
+    assert!(waits_s.iter().all(|&it| it < 60), "a rejection is late: {waits_s:?}");
+}
+
+/// The missing blocks keep their shard's only place, so a good one behind them is given up with them.
+#[test]
+#[should_panic(expected = "good blocks are given up")]
+fn known_issue_good_blocks_behind_such_missing_ones_are_accepted() {
+    let sources = [(6, 8), (8, 10), (10, 12), (10, 15)]
+        .map(|(each_s, limit_s)| Source { store: Store::LackingEightBlocks(each_s), limit_s });
+    let stories = sources.into_iter().flat_map(|it| (10..22).map(move |at_s| (it, at_s)));
+    let wrong = stories.filter(|&(source, at_s)| {
+        let blocks = |now_s| {
+            let burst = (0..18).filter(|_| now_s == at_s).map(|slot| block(0, slot));
+            let burst =
+                burst.map(|it| if it.slot < 8 { it } else { Block { units: CACHED, ..it } });
+            burst.chain(of_two_streams(now_s)).collect()
+        };
+        play(Net::new(4, 1, 3), 0..4, source, 600, blocks).has_given_up_a_good_block
+    });
+    let count = wrong.count();
+    assert!(count <= 13, "it has grown worse: {count}");
+    assert!(count == 0, "good blocks are given up in {count} stories");
 }
 
 #[test]

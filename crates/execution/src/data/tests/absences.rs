@@ -111,3 +111,20 @@ fn known_issue_a_node_that_catches_up_on_a_backlog_does_not_swamp_its_line() {
     assert!(wrong.len() <= 5, "it has grown worse: {wrong:?}");
     assert!(wrong.is_empty(), "good blocks are passed on: {wrong:?}");
 }
+
+/// Shard 1 sends a good block, during whose fetch all nodes pause, and shard 0 eight that are missing.
+fn after_a_pause_of_all_s(for_s: u64) -> u64 {
+    let store = Store::LackingAShard(8);
+    let burst = |_| Vec::from_iter((0..8).map(|slot| block(0, slot)).chain([block(1, 0)]));
+    play_with_a_pause(Net::new(4, 1, 3), 0..4, store.into(), 1, 3..3 + for_s, burst)
+        .longest_wait_if_right_s(store)
+}
+
+/// The whole pause counts as the good fetch's share of the line, and each missing block is owed twice that.
+#[test]
+#[should_panic(expected = "a rejection is late")]
+fn known_issue_a_pause_during_a_good_fetch_delays_rejections_only_by_its_length() {
+    let [usual_s, wait_s] = [0, 20].map(after_a_pause_of_all_s);
+    assert!(wait_s < 190, "it has grown worse: {wait_s} s");
+    assert!(wait_s <= usual_s + 20, "a rejection is late: {wait_s} s, and {usual_s} s without it");
+}

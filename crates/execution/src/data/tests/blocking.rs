@@ -87,7 +87,7 @@ fn play_blocking(store: Store, blocks: impl Fn(u64) -> Vec<Block>) -> Ending {
         }
     }
     assert!(open.is_empty(), "{} blocks are still open: {store:?}", open.len());
-    Ending { longest_wait_s: longest_s, passed_on }
+    Ending { longest_wait_s: longest_s, passed_on, ..Ending::default() }
 }
 
 /// It looks like a call that hangs under a lock, so the source is opened again.
