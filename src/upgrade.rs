@@ -61,14 +61,7 @@ struct Glance {
     height: u64,
     mismatch: Option<String>,
     outdated: Option<Outdated>,
-    wait: Option<Waited>,
     node: Links,
-}
-
-#[derive(Deserialize)]
-struct Waited {
-    #[serde(rename = "for")]
-    what: String,
 }
 
 #[derive(Deserialize)]
@@ -106,8 +99,6 @@ enum Occasion {
     Start,
     Switch,
     Standstill,
-    /// Its child waits for intact nodes, which may be among those that run only this release.
-    Doubt,
     /// A quorum has signed under this release. Its child has seen that and has fallen silent for good, or
     /// cannot read it.
     Outdated,
@@ -283,8 +274,7 @@ impl<'a> Upgrade<'a> {
             && occasion != Occasion::Outdated
             && !call.census.has_heard_new_draft()
             && !call.census.is_upgraded_without_folder();
-        let is_called = switch.is_some() || occasion == Occasion::Doubt;
-        (me, Standing { has_seat, has_previous, is_called, may_be_restored })
+        (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
     }
 
     /// Listens on the node's own ports until it has a release to run.
@@ -317,7 +307,7 @@ impl<'a> Upgrade<'a> {
             Occasion::Start if !self.would_child_hold(call) => WITNESSES_AWAITED_FOR,
             Occasion::Start if !standing.is_called => Duration::ZERO,
             Occasion::Start | Occasion::Outdated => ANSWERED_WITHIN,
-            Occasion::Switch | Occasion::Standstill | Occasion::Doubt => MUSTER_LASTS,
+            Occasion::Switch | Occasion::Standstill => MUSTER_LASTS,
         }
     }
 

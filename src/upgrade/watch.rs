@@ -26,8 +26,6 @@ const LINGER: Duration = Duration::from_secs(1);
 const HEIGHTS_TO_SPARE: u64 = 16;
 /// A node that shows no new height for this long may have missed the switch.
 const STRANDED_AFTER: Duration = Duration::from_secs(5);
-/// A cold start's own doubt passes sooner, and the new release's hold must still fit the minute.
-const DOUBT_BORNE_FOR: Duration = Duration::from_secs(8);
 /// Anyone can forge a stranger, and must not be able to stop a child in each of its holds.
 const FIRST_BLIND_STOPS_APART: Duration = Duration::from_secs(60);
 
@@ -57,8 +55,6 @@ struct Shown {
     hears_strangers: Option<bool>,
     /// The peers that it reaches only through others, and a roll call not at all.
     detoured: usize,
-    /// Since when it has waited for intact nodes.
-    doubts_since: Option<Instant>,
 }
 
 impl Upgrade<'_> {
@@ -77,7 +73,6 @@ impl Upgrade<'_> {
             is_ready: false,
             hears_strangers: None,
             detoured: 0,
-            doubts_since: None,
         });
         let signal = async {
             sleep(rest).await;
@@ -123,10 +118,6 @@ impl Upgrade<'_> {
                 is_ready,
                 hears_strangers: Some(glance.mismatch.is_some()),
                 detoured: glance.node.peers_detoured,
-                doubts_since: glance
-                    .wait
-                    .filter(|it| it.what == "intact")
-                    .map(|_| shown.get().doubts_since.unwrap_or_else(Instant::now)),
             });
             self.reached.set(height.max(self.reached.get()));
             // Only a certificate names a later protocol in a view that no handover has passed.
@@ -201,7 +192,7 @@ impl Upgrade<'_> {
     ) -> anyhow::Result<Option<Occasion>> {
         let (mut call, mut has_found_stranger) = (self.roll_call_beside_child()?, false);
         while shown.get().moved_at == since {
-            let Shown { is_ready, hears_strangers, detoured, doubts_since, .. } = shown.get();
+            let Shown { is_ready, hears_strangers, detoured, .. } = shown.get();
             let ((me, standing), tally) =
                 (self.standing(&mut call, Occasion::Standstill), call.tally());
             if self.standing_switch() > self.mustered.get() {
@@ -216,10 +207,6 @@ impl Upgrade<'_> {
                 let whole = Tally { previous: tally.previous + detoured, ..tally };
                 if standing.course(whole, seats, Listened::ToTheEnd) != Course::RunPrevious {
                     return Ok(Some(Occasion::Standstill));
-                }
-                let is_stuck = doubts_since.is_some_and(|it| it.elapsed() > DOUBT_BORNE_FOR);
-                if is_stuck && tally.waiting + tally.upgraded > 0 && self.allow_blind_stop() {
-                    return Ok(Some(Occasion::Doubt));
                 }
                 // Only the child's port passes some firewalls, is called by a witness that has moved,
                 // and gets the refusals of an unprepared release.
