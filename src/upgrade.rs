@@ -273,6 +273,7 @@ impl<'a> Upgrade<'a> {
         let has_previous = self.config.previous.is_some()
             && occasion != Occasion::Outdated
             && !call.census.has_heard_new_draft()
+            && !call.census.is_history_given_up()
             && !call.census.is_upgraded_without_folder();
         (me, Standing { has_seat, has_previous, is_called: switch.is_some(), may_be_restored })
     }

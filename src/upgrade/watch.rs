@@ -198,7 +198,7 @@ impl Upgrade<'_> {
             if self.standing_switch() > self.mustered.get() {
                 return Ok(Some(Occasion::Switch));
             }
-            if call.census.has_heard_new_draft() {
+            if call.census.has_heard_new_draft() || call.census.is_history_given_up() {
                 return Ok(Some(Occasion::Outdated));
             }
             has_found_stranger |= tally.for_this() > 0;

@@ -121,6 +121,12 @@ impl Census {
         self.has_heard_new_draft
     }
 
+    /// Whether it has been shown that the network was continued. The previous release cannot read that
+    /// either.
+    pub fn is_history_given_up(&self) -> bool {
+        self.courier.is_history_given_up()
+    }
+
     /// Whether a quorum has signed under this release since the node's files were written.
     pub fn shows_a_missed_upgrade(&self) -> bool {
         let own = self.courier.own_ballot();
