@@ -320,12 +320,24 @@ impl<'a> Upgrade<'a> {
         proofs: &mpsc::Receiver<Testimony>,
     ) -> anyhow::Result<Course> {
         let (mut heard_previous_until, mut has_warned) = (Duration::ZERO, false);
+        let mut unheard_until = Duration::ZERO;
         loop {
             self.hear_clients(proofs, &mut call.census);
             let ((me, standing), tally) = (self.standing(call, occasion), call.tally());
             let (seats, own) = (call.committee().seats().clone(), (me, standing.stance()));
             let is_spare = occasion == Occasion::Start && tally.previous >= seats.quorum();
-            let patience = self.patience(call, occasion, standing).max(heard_previous_until);
+            // Like a hold, this counts only while a quorum answers, since the node's own links may be down.
+            let stands_in_for_hold = occasion == Occasion::Start
+                && self.is_previous_prepared
+                && call.census.has_first_record()
+                && standing.stance() == Stance::Either;
+            if !stands_in_for_hold {
+                unheard_until = Duration::ZERO;
+            } else if tally.previous + tally.for_this() + 1 < seats.quorum() {
+                unheard_until = call.lasted;
+            }
+            let patience =
+                (unheard_until + self.patience(call, occasion, standing)).max(heard_previous_until);
             let listened = match call.lasted {
                 lasted if lasted >= patience || is_spare => Listened::ToTheEnd,
                 lasted if lasted >= ANSWERED_WITHIN => Listened::ToAll,
