@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from lab.drills.network import PROMISED_S, demand, verdict_path
-from lab.nodes import FIRST_PORT, BrokenError, eventually
+from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, eventually
 from lab.switching.network import Network
 from lab.switching.relapse import restore, take_snapshot
 
@@ -22,6 +22,8 @@ NEW_MESSAGES = 5
 LEAVES_ITS_FILES = "leaves its files as they are"
 BEGAN_ANEW = "its hold began anew"
 WENT_ON = "the restored nodes have gone on without a served verdict"
+NO_VERDICT = f"waited {PATIENCE_S} s for the verdict on (1, 0)"
+STAYED_DOWN = "the cold start took over a minute"
 WATCHED_HEIGHTS = 100
 """A motion that passes has its handover within 80."""
 
@@ -389,7 +391,81 @@ def a_quorum_with_the_flag_goes_back_to_first_images(scene: Scene) -> None:
     _watch_in_vain(scene, range(3))
 
 
+def first_images_with_the_flag_listen_only_beside_a_quorum(scene: Scene) -> None:
+    """Two listen in vain, as in an outage, before the third makes them a quorum."""
+    for validator in SEATS:
+        scene.kill(validator)
+    for validator in range(3):
+        _wipe(scene, validator)
+        scene.run(f"init {scene.flags(validator)}")
+    scene.upgraded, scene.plain = {0, 1, 3}, {3}
+    for validator, then_s in enumerate((0, 40, 10, 0)):
+        scene.start(validator)
+        time.sleep(then_s)
+    _watch_in_vain(scene, range(2))
+
+
+def a_late_founder_with_the_flag_completes_a_cold_start(scene: Scene) -> None:
+    scene.kill(3)
+    _wipe(scene, 3)
+    scene.run(f"init {scene.flags(3)}")
+    # No certificate that the others keep has its earlier votes after these.
+    for _ in range(3):
+        scene.decide_in_time()
+    for validator in range(3):
+        scene.kill(validator)
+    for validator in (0, 1, 3):
+        scene.reinstall(validator)
+    end = time.monotonic() + PROMISED_S
+    while not scene.ask(0, "/health"):
+        demand(time.monotonic() < end, STAYED_DOWN)
+        time.sleep(1)
+
+
+def children_in_doubt_wait_for_an_intact_old_node(scene: Scene) -> None:
+    """Six of seven have the new release, but only four of those are intact."""
+    for validator in range(scene.count):
+        scene.kill(validator)
+    for validator in (4, 5):
+        _wipe(scene, validator)
+    scene.upgraded, scene.plain = set(range(6)), {5}
+    for validator in range(6):
+        scene.start(validator)
+    time.sleep(25)
+    demand(not any(map(scene.has_taken_files, range(4))), "they gave the old release up")
+    scene.start(6)
+    scene.decide_in_time()
+
+
+def a_quorum_with_the_flag_goes_back_to_before_a_continuation(scene: Scene) -> None:
+    """The snapshots reach the anchor, so only the new history's certificate stops them."""
+    for validator in (0, 1):
+        scene.kill(validator)
+    time.sleep(3)
+    for validator in (2, 3):
+        scene.kill(validator)
+    for validator in range(3):
+        take_snapshot(scene.folder, scene.folder / "snapshot", validator)
+    _continue_from_node_3(scene, scene.lattice)
+    for validator in SEATS:
+        scene.run(f"init {scene.flags(validator)} --genesis next.json")
+    for upgraded in (set(), set(SEATS)):
+        scene.upgraded = scene.plain = upgraded
+        for validator in SEATS:
+            if validator in scene.processes:
+                scene.kill(validator)
+        for validator in SEATS:
+            scene.spawn(validator, [*scene.node_command(validator), "--genesis", "next.json"])
+        scene.get(3, "/health")
+    scene.plain = set()
+    restore_in_vain(scene, range(3))
+
+
 STORIES = [
+    a_quorum_with_the_flag_goes_back_to_before_a_continuation,
+    first_images_with_the_flag_listen_only_beside_a_quorum,
+    a_late_founder_with_the_flag_completes_a_cold_start,
+    children_in_doubt_wait_for_an_intact_old_node,
     a_ready_node_dies_before_the_last_is_ready,
     a_ready_node_dies_after_the_switch_has_passed,
     an_operator_goes_back_after_the_switch_has_passed,
@@ -417,6 +493,8 @@ STORIES = [
     many_start_together_without_the_flag,
 ]
 KNOWN_ISSUES: dict[Callable[[Scene], None], str] = {
+    a_mixed_upgrade_goes_on_beside_a_wiped_node_with_the_flag: NO_VERDICT,
+    a_late_founder_with_the_flag_completes_a_cold_start: STAYED_DOWN,
     a_cold_start_outlasts_a_forged_stranger: BEGAN_ANEW,
     the_new_release_goes_back_beside_an_old_witness_of_a_later_history: WENT_ON,
 }
@@ -424,6 +502,7 @@ KNOWN_ISSUES: dict[Callable[[Scene], None], str] = {
 LARGER: dict[Callable[[Scene], None], int] = {
     two_with_the_flag_return_to_a_stalled_upgrade: 6,
     a_quorum_with_the_flag_goes_back_beside_a_witness_of_drafts: 7,
+    children_in_doubt_wait_for_an_intact_old_node: 7,
     many_start_together_without_the_flag: 22,
 }
 

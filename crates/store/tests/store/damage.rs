@@ -457,6 +457,18 @@ fn known_issue_nor_are_they_served_until_that_proof() {
 }
 
 #[test]
+#[should_panic(expected = "a served verdict is denied")]
+fn known_issue_a_foreign_index_alone_denies_no_verdict() {
+    for len in [21, 77, HELD, 256] {
+        let disk = with_files_of(&[DataFile::Index], 20..len, on_other_blocks);
+        disk.set_len(DataFile::Tree, 0).and_then(|()| disk.set_len(DataFile::Verdicts, 0)).unwrap();
+        let archive = resumed(&disk, &frontier(HELD));
+        let is_denied = |it: &Verdict| matches!(archive.find(it.shard, it.slot), Ok(None));
+        assert!(!verdicts(0..HELD).iter().any(is_denied), "a served verdict is denied, of {len}");
+    }
+}
+
+#[test]
 fn an_archive_that_is_cut_back_takes_other_verdicts_and_only_under_its_own_root() {
     for count in [0, 1, 64, 77, HELD - 1] {
         let disk = Arc::new(archived_disk());
