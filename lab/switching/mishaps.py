@@ -448,7 +448,13 @@ def a_quorum_with_the_flag_goes_back_to_before_a_continuation(scene: Scene) -> N
         take_snapshot(scene.folder, scene.folder / "snapshot", validator)
     _continue_from_node_3(scene, scene.lattice)
     for validator in SEATS:
-        scene.run(f"init {scene.flags(validator)} --genesis next.json")
+        init = f"init {scene.flags(validator)} --genesis next.json"
+        try:
+            scene.run(init)
+        except BrokenError:
+            # It died with a final height that it had yet to pass on.
+            scene.run(f"reset --forget-history {scene.flags(validator)}")
+            scene.run(init)
     for upgraded in (set(), set(SEATS)):
         scene.upgraded = scene.plain = upgraded
         for validator in SEATS:
