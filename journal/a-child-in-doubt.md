@@ -13,6 +13,12 @@ The roll call could not carry a child's doubt, since 0.5.0 answers it.
 
 **Cost.** A quorum may now take its files while the old release waits for an intact node that comes later. A failed muster stops a waiting child for 10 s, at most once a minute.
 
+## The fix was undone
+
+Another tester showed its cost among seven, in 2 of 2 runs. Six had the new release, but only four of those were intact. They took their files for good, 25 s before an intact node of 0.5.0 came, and no verdict followed.
+The muster counted seats, and a roll call cannot tell which are intact. The first halt is the lesser, since a restart without the flag ends it.
+`children_in_doubt_wait_for_an_intact_old_node` failed with the muster, and the tester's script has a verdict after 34 s without it. The first story is now expected to fail.
+
 ## A forged stranger (open)
 
 [One datagram can make a cold start begin anew](power-cut-with-previous.md), which `a_cold_start_outlasts_a_forged_stranger` now shows. The stop must stay, since a witness that has moved and has only drafts is heard in no other way.
