@@ -256,6 +256,7 @@ impl Need {
         let saves_the_minute = (last_us..duty.logged_us + MINUTE_US).contains(&now_us);
         self.tried_us >= Some(wait_us)
             && (self.turn.owed_us == 0
+                || self.turn.is_left_behind()
                 || ((self.turn.is_overtaken_in_its_shard || shard.is_down())
                     && may_hurry
                     && saves_the_minute))

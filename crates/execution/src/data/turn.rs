@@ -73,6 +73,11 @@ impl Turn {
         was_ahead
     }
 
+    /// The node's line serves later fetches, and its shard's store serves none.
+    pub fn is_left_behind(&self) -> bool {
+        self.is_overtaken && self.yardsticks[0].took_us == 0
+    }
+
     pub fn forget_yardsticks(&mut self) {
         self.yardsticks = ByLine::default();
     }
@@ -84,7 +89,7 @@ impl Turn {
     pub fn lacks_its_share(&self, is_due: bool) -> ByLine<bool> {
         std::array::from_fn(|line| {
             let Yardstick { took_us, share_us } = self.yardsticks[line];
-            let is_tight = is_due && took_us >= SLOW_US;
+            let is_tight = self.is_left_behind() || (is_due && took_us >= SLOW_US);
             let percent = if is_tight { TIGHT_PERCENT } else { PERCENT };
             self.shares_us[line] < DATA_DUE_US.min(share_us * percent / 100)
         })
