@@ -81,6 +81,7 @@ This index lists the decisions that still stand, and then those that were replac
 | Whole nodes run in a seeded simulation, whose plans can lose a history | [fault-simulation](fault-simulation.md), [drawing-disasters](drawing-disasters.md) |
 | Audits judge verdicts against the truth, and waits count from the submission | [right-answers](right-answers.md), [wait-from-submission](wait-from-submission.md), [a-fifth-liar](a-fifth-liar.md) |
 | The simulator models lines and shared cores, and every gain is confirmed on real processes | [lines-in-the-simulator](lines-in-the-simulator.md), [cold-slices](cold-slices.md), [the-target-on-machines](the-target-on-machines.md) |
+| What 0.6.0's fixes cost, and what its last runs showed | [what-0.6.0-cost](what-0.6.0-cost.md), [last-runs-for-0.6.0](last-runs-for-0.6.0.md) |
 
 ## Designs that were replaced
 
