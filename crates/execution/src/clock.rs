@@ -5,8 +5,9 @@ use std::time::Duration;
 
 /// Half of a probe's chunk, the shortest thing that is timed.
 const COARSEST_TICK: Duration = Duration::from_micros(25);
-/// The shortest of so many steps is the tick: an interrupt can lengthen any one.
-const STEPS: usize = 8;
+/// The shortest of so many steps is the tick. An interrupt can lengthen any one, and the process's other
+/// threads lengthen many in a row while they are busy.
+const STEPS: usize = 256;
 /// Seconds of reading, after which a clock is taken to stand still.
 const MOST_READINGS: usize = 5_000_000;
 
@@ -76,6 +77,16 @@ mod tests {
             readings += 1;
             Duration::from_micros((readings + readings / 3 * 1000) / tick_us * tick_us)
         }
+    }
+
+    #[test]
+    fn a_fine_clock_passes_although_other_threads_are_busy_at_first() {
+        let mut readings = 0;
+        let read = || {
+            readings += 1;
+            Duration::from_micros(readings + readings.min(100) * 100)
+        };
+        assert_eq!(check(read), Ok(()));
     }
 
     #[test]
