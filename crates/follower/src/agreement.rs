@@ -1,24 +1,34 @@
 //! How upstreams' answers to one submission combine (`docs/followers.md` has the table).
 
 use crate::upstream::Failure;
-use lattice_api::wire::{ErrorBody, ErrorCode, Outcome};
+use lattice_api::wire::{ErrorBody, ErrorCode, Hint, Outcome, WaitsFor};
 use serde::Deserialize;
 
 /// What receipts of all kinds have in common. The follower knows the rest itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-pub struct Word {
-    pub status: Outcome,
-    #[serde(default)]
-    pub conflicting: bool,
-    #[serde(default)]
-    pub uncertain: bool,
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Reply {
+    #[serde(flatten)]
+    own: Hint,
+    hint: Option<Hint>,
+    pub waits_for: Option<WaitsFor>,
 }
 
-impl Word {
-    fn repeated(self) -> Self {
-        let status = if self.status == Outcome::Counted { Outcome::Repeat } else { self.status };
-        Self { status, ..self }
+impl Reply {
+    /// A validator's last word, which an upstream that is a follower has as its hint.
+    pub fn word(&self) -> Option<Hint> {
+        Some(self.hint.unwrap_or(self.own)).filter(|it| it.status != Outcome::Pending)
     }
+}
+
+impl From<Hint> for Reply {
+    fn from(own: Hint) -> Self {
+        Self { own, hint: None, waits_for: None }
+    }
+}
+
+fn repeated(word: Hint) -> Hint {
+    let status = if word.status == Outcome::Counted { Outcome::Repeat } else { word.status };
+    Hint { status, ..word }
 }
 
 pub fn unanswered() -> ErrorBody {
@@ -43,10 +53,10 @@ pub fn unanimous<T>(answers: &[Result<T, Failure>], code: ErrorCode) -> Option<E
 }
 
 /// There is an answer for each upstream that was asked.
-pub fn agreed(answers: &[Result<Word, Failure>]) -> Result<Word, ErrorBody> {
-    let words = Vec::from_iter(answers.iter().flatten().copied());
+pub fn agreed(answers: &[Result<Reply, Failure>]) -> Result<Reply, ErrorBody> {
+    let words = Vec::from_iter(answers.iter().flatten().filter_map(Reply::word));
     let refusals = Vec::from_iter(answers.iter().filter_map(refusal));
-    if let Some(&pending) = words.iter().find(|it| it.status == Outcome::Pending) {
+    if let Some(&pending) = answers.iter().flatten().find(|it| it.word().is_none()) {
         return Ok(pending);
     }
     if let Some(&busy) = refusals.iter().find(|it| it.code == ErrorCode::Busy) {
@@ -56,15 +66,15 @@ pub fn agreed(answers: &[Result<Word, Failure>]) -> Result<Word, ErrorBody> {
         return Err(unanimous(answers, first.code).unwrap_or_else(unanswered));
     }
     match words.first() {
-        Some(first) if words.iter().all(|it| it == first) => Ok(*first),
+        Some(first) if words.iter().all(|it| it == first) => Ok((*first).into()),
         // The one that says `counted` had yet to see the height that has it.
-        Some(first) if words.iter().all(|it| it.repeated() == first.repeated()) => {
-            Ok(first.repeated())
+        Some(first) if words.iter().all(|it| repeated(*it) == repeated(*first)) => {
+            Ok(repeated(*first).into())
         }
         // Both agree that the block has ended, and not every node knows which reports had counted.
         _ if words.iter().all(|it| !it.conflicting && it.status != Outcome::Counted) => {
             let late = words.into_iter().find(|it| it.status == Outcome::Late);
-            late.map(|it| Word { uncertain: true, ..it }).ok_or_else(unanswered)
+            late.map(|it| Hint { uncertain: true, ..it }.into()).ok_or_else(unanswered)
         }
         _ => Err(unanswered()),
     }
@@ -94,14 +104,14 @@ fn every_pair_of_answers_combines_as_the_manual_says() {
         "g CRXLUPB???????????",
         "- CRXLUPB???????????",
     ];
-    let word = |status, conflicting| Ok(Word { status, conflicting, uncertain: false });
+    let word = |status, conflicting| Ok(Hint { status, conflicting, uncertain: false }.into());
     let error = |code: ErrorCode| Err(Failure::Refused(code.because("")));
     let answer = |letter| match letter {
         b'C' => word(Counted, false),
         b'R' => word(Repeat, false),
         b'X' => word(Repeat, true),
         b'L' => word(Late, false),
-        b'U' => Ok(Word { status: Late, conflicting: false, uncertain: true }),
+        b'U' => Ok(Hint { status: Late, conflicting: false, uncertain: true }.into()),
         b'P' => word(Pending, false),
         b'B' => error(Busy),
         b's' => error(BadSignature),

@@ -1,8 +1,8 @@
 //! Passes a client's request on towards the validators.
 //!
-//! No proof covers a receipt. So a request goes to two upstreams if two are current, and a last word
-//! is passed back only if neither says otherwise. One liar can then neither swallow a submission nor
-//! decide its receipt.
+//! No proof covers a receipt. So a request goes to two upstreams if two are current, and a hint or a
+//! refusal is passed back only if neither says otherwise. One liar can then neither swallow a submission
+//! nor decide its answer.
 
 use crate::{
     agreement::refusal,
@@ -46,11 +46,23 @@ pub enum Among {
     Any,
     /// Those that are nearer to a validator, from which no request comes back.
     Nearer,
+    /// All the others.
+    NoNearer,
+}
+
+impl Among {
+    fn includes(self, hops: u8, own: u8) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Nearer => hops < own,
+            Self::NoNearer => hops >= own,
+        }
+    }
 }
 
 impl Via {
-    pub fn is_direct(&self) -> bool {
-        self.0.is_empty()
+    pub fn followers(&self) -> usize {
+        self.0.len()
     }
 }
 
@@ -91,7 +103,7 @@ impl<'a> Route<'a> {
     ) -> Result<Self, ErrorBody> {
         let (id, own) = (format!("{:016x}", follower.id), follower.hops());
         let is_in_reach = |&(hops, _): &(u8, _)| {
-            passed.len() + usize::from(hops) < MOST_HOPS && (among == Among::Any || hops < own)
+            passed.len() + usize::from(hops) < MOST_HOPS && among.includes(hops, own)
         };
         let current = follower.upstreams.iter().filter_map(|it| Some((it.distance()?, it)));
         let mut current = Vec::from_iter(current.filter(is_in_reach));

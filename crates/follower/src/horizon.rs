@@ -4,29 +4,35 @@
 use crate::{
     follower::Follower,
     forwarding::{Among, Route, Via},
-    timers::{CLAIM_PATIENCE, HEARD_WITHIN, POLLS_APART, REST_AFTER_FAILURE, ROUNDS_APART},
+    places::{Errand, Place},
+    timers::{
+        CLAIM_PATIENCE, DETOUR_AFTER, HEARD_WITHIN, POLLS_APART, REST_AFTER_FAILURE, ROUNDS_APART,
+    },
     upstream::Upstream,
 };
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, select_ok},
 };
-use lattice_api::wire::{ErrorBody, ErrorCode};
+use lattice_api::{
+    Peer,
+    wire::{ErrorBody, ErrorCode},
+};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 #[derive(Deserialize)]
 struct Claim {
     height: u64,
 }
 
-/// The latest question for each [`Among`]. Clients share it, so they cannot use up the follower's
-/// points at its upstreams.
+/// The latest question among any upstreams, and among the nearer. Clients share it, so they cannot use
+/// up the follower's points at its upstreams.
 #[derive(Default)]
 pub struct Rounds([Mutex<Option<Round>>; 2]);
 
@@ -51,16 +57,42 @@ pub fn reach(follower: &Arc<Follower>, among: Among) -> Outcome {
     let follower = follower.clone();
     let round = tokio::spawn(async move {
         sleep_until(begins).await;
-        ask(&follower, among).await
+        ask(&follower, Route::choose(&follower, &Via::default(), among)?, None).await
     });
     let outcome = round.map(|ended| ended.unwrap_or_else(|_| Err(unsure()))).boxed().shared();
     latest.insert(Round { begins, outcome }).outcome.clone()
 }
 
-async fn ask(follower: &Follower, among: Among) -> Result<(), ErrorBody> {
-    let route = Route::choose(follower, &Via::default(), among)?;
+/// For a client's question, which has passed these followers.
+///
+/// A shared question cannot list those, so other followers share only one that goes to nearer upstreams.
+/// If those are slow, each question also takes a detour through the rest. From there on it is shared no
+/// more, and its list ends any circle.
+pub async fn reach_for(follower: &Arc<Follower>, via: &Via, client: Peer) -> Result<(), ErrorBody> {
+    let alone = async |among| {
+        let route = Route::choose(follower, via, among)?;
+        ask(follower, route, Some(follower.places.take(client, Errand::Unsigned)?)).await
+    };
+    match via.followers() {
+        0 => reach(follower, Among::Any).await,
+        1 => {
+            let (nearer, asked_at) = (reach(follower, Among::Nearer), Instant::now());
+            let detour = async {
+                _ = timeout(DETOUR_AFTER, nearer.clone()).await;
+                let outcome = alone(Among::NoNearer).await;
+                // Otherwise a quick liar on the detour would have the only say.
+                _ = timeout_at(asked_at + HEARD_WITHIN, nearer.clone()).await;
+                outcome
+            };
+            select_ok([nearer.clone().boxed(), detour.boxed()]).await.map(drop)
+        }
+        _ => alone(Among::Any).await,
+    }
+}
+
+async fn ask(follower: &Follower, route: Route<'_>, place: Option<Place>) -> Result<(), ErrorBody> {
     let is_proved = |claim: &Claim| claim.height <= follower.held().header().height;
-    let claims = route.ask(None, |upstream| upstream.get("/v1/status?current=true"), is_proved);
+    let claims = route.ask(place, |upstream| upstream.get("/v1/status?current=true"), is_proved);
     let claims = Vec::from_iter(claims.await?.into_iter().flatten().map(|claim| claim.height));
     _ = timeout(CLAIM_PATIENCE, follower.reach(claims.iter().copied().max().unwrap_or(0))).await;
     // A liar may name a height that no one has.

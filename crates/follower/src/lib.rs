@@ -15,6 +15,7 @@ mod metrics;
 mod names;
 mod places;
 mod polling;
+mod receipts;
 mod routes;
 mod snapshot;
 mod status;

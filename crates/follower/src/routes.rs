@@ -1,34 +1,28 @@
 //! The routes in which a follower differs from a validator. Those for proved history are shared.
 
 use crate::{
-    agreement::{Word, agreed, unanimous, unanswered},
+    agreement::{unanimous, unanswered},
     follower::Follower,
     forwarding::{Among, Route, Via},
     horizon, metrics,
     places::Errand,
+    receipts::{Sender, entry, petition},
 };
 use axum::{
     Extension, Json, Router,
     extract::State,
     http::{StatusCode, Uri},
-    routing::{MethodRouter, get, post},
+    routing::{get, post},
 };
 use lattice_api::{
     CurrentQuery, Desk, NoKeys, Path, Peer, Query, Source, Submission, closed_progress,
-    closed_receipt,
     following::{Testimony, TestimonyReceipt},
     limits::{self, Allowance, Capacity},
     metrics::Scrape,
     no_such_path, proved_router,
-    wire::{
-        ErrorBody, ErrorCode, HealthReport, Outcome, PetitionReceipt, Progress, Receipt, Status,
-        Step,
-    },
+    wire::{ErrorBody, ErrorCode, HealthReport, Progress, Status, Step},
 };
-use lattice_protocol::{
-    Approval, Arrival, Block, BlockRef, Digest, Entry, Motion, Petition, Proposal, Report, Signed,
-};
-use serde::{Serialize, de::DeserializeOwned};
+use lattice_protocol::{Approval, Arrival, Block, Entry, Motion, Petition, Proposal, Report};
 use std::sync::Arc;
 
 const MOST_CONNECTIONS: u64 = 16_384;
@@ -39,7 +33,6 @@ const LIVE_PAGES: [&str; 8] =
     ["", "blocks", "changes", "disputes", "history", "search", "shards", "validators"];
 
 type Shared = State<Arc<Follower>>;
-type Sender = (Uri, Via, Extension<Peer>);
 
 /// The limits of a follower whose process may open this many files.
 pub fn capacity(descriptors: u64) -> Capacity {
@@ -95,88 +88,16 @@ async fn take_proof(
     follower.hearsay.hear(&follower.held(), testimony).map(Json)
 }
 
-async fn submit(
-    follower: &Follower,
-    (uri, via, Extension(client)): Sender,
-    errand: Errand,
-    body: &(impl Serialize + Sync),
-) -> Result<Word, ErrorBody> {
-    let route = Route::choose(follower, &via, Among::Any)?;
-    let place = follower.places.take(client, errand)?;
-    agreed(
-        &route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body), |_| false).await?,
-    )
-}
-
-fn entry<T>(
-    wrap: fn(Signed<T>) -> Entry,
-    block_of: fn(&T) -> BlockRef,
-) -> MethodRouter<Arc<Follower>>
-where
-    Signed<T>: Copy + Serialize + DeserializeOwned + Send + Sync + 'static,
-{
-    post(
-        async move |State(follower): Shared,
-                    sender: Sender,
-                    _: Query<NoKeys>,
-                    Submission(signed): Submission<Signed<T>>| {
-            let proved = follower.latest();
-            if proved.ensure_growing().is_ok()
-                && let Some(receipt) =
-                    closed_receipt(&proved, &wrap(signed)).or_else(pass_on_a_gap)?
-            {
-                return Ok(receipt);
-            }
-            let is_signed = proved.succession().current().verify_entry(&wrap(signed)).is_ok();
-            let errand = if is_signed { Errand::of(&wrap(signed)) } else { Errand::Unsigned };
-            let Word { status, conflicting, uncertain } =
-                submit(&follower, sender, errand, &signed).await?;
-            let block = block_of(&signed.message);
-            Ok::<_, ErrorBody>(Receipt { status, block, conflicting, uncertain })
-        },
-    )
-}
-
-fn petition<T>(
-    wrap: fn(Signed<T>) -> Petition,
-    motion_of: fn(&T) -> Digest,
-) -> MethodRouter<Arc<Follower>>
-where
-    Signed<T>: Clone + Serialize + DeserializeOwned + Send + Sync + 'static,
-{
-    post(
-        async move |State(follower): Shared,
-                    sender: Sender,
-                    _: Query<NoKeys>,
-                    Submission(signed): Submission<Signed<T>>| {
-            let committee = follower.held().succession.current().clone();
-            // An arrival brings its own key, so anyone can sign one.
-            let errand = match wrap(signed.clone()) {
-                Petition::Arrival(_) => Errand::Unsigned,
-                other => committee
-                    .verify_petitioner(&other)
-                    .map_or(Errand::Unsigned, |()| Errand::Petition),
-            };
-            let status = submit(&follower, sender, errand, &signed).await?.status;
-            let code =
-                if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
-            Ok::<_, ErrorBody>((
-                code,
-                Json(PetitionReceipt { status, motion: motion_of(&signed.message) }),
-            ))
-        },
-    )
-}
-
 /// Whether an open block is in the log is a submitter's question, and is forwarded as a receipt is.
+/// Like that, the answer has no proof, and gets 202.
 async fn get_progress(
     State(follower): Shared,
     (uri, via, Extension(client)): Sender,
     Path((shard, slot)): Path<(u16, u32)>,
     Query(query): Query<CurrentQuery>,
-) -> Result<Json<Progress>, ErrorBody> {
+) -> Result<(StatusCode, Json<Progress>), ErrorBody> {
     if let Some(verdict) = follower.latest().find(shard, slot)? {
-        return Ok(Json(closed_progress(&verdict)));
+        return Ok((StatusCode::OK, Json(closed_progress(&verdict))));
     }
     if !query.current {
         return Err(unproved(uri).await);
@@ -189,17 +110,17 @@ async fn get_progress(
     let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(unanswered);
     // A verdict is on its way here, and is not served before it is checked.
     let account = answers.into_iter().flatten().next().filter(|it| it.step != Step::Final);
-    account.map(Json).ok_or(refusal)
+    account.map(|it| (StatusCode::ACCEPTED, Json(it))).ok_or(refusal)
 }
 
 async fn get_status(
     State(follower): Shared,
     via: Via,
+    Extension(client): Extension<Peer>,
     Query(query): Query<CurrentQuery>,
 ) -> Result<Json<Status>, ErrorBody> {
     if query.current {
-        // A shared question cannot list the followers that each client's has passed.
-        horizon::reach(&follower, if via.is_direct() { Among::Any } else { Among::Nearer }).await?;
+        horizon::reach_for(&follower, &via, client).await?;
     }
     Ok(Json(follower.status()))
 }
@@ -215,9 +136,4 @@ async fn get_metrics(
 ) -> Scrape {
     let shards = desk.measure_shards().await;
     metrics::of_follower(&follower.status()).with_shards(&shards)
-}
-
-/// A validator's ledger can tell that a slot is not among the verdicts that are lacking.
-fn pass_on_a_gap(error: ErrorBody) -> Result<Option<Receipt>, ErrorBody> {
-    if error.code == ErrorCode::CatchingUp { Ok(None) } else { Err(error) }
 }

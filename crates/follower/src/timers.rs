@@ -27,6 +27,9 @@ pub const CONFIRMATION: Duration = Duration::from_secs(5);
 pub const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// Between two questions how far the log is, however many clients wait for the answer.
 pub const ROUNDS_APART: Duration = Duration::from_millis(250);
+/// Another follower's question also goes to the upstreams that are no nearer to a validator, once the
+/// nearer ones have had this long.
+pub const DETOUR_AFTER: Duration = Duration::from_secs(1);
 /// Each forwarded request keeps its place this long at least. That bounds their rate, so clients
 /// cannot use up the points that the follower has at an upstream.
 pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);

@@ -90,7 +90,7 @@ pub async fn submit_arrival(
 async fn settle(api: &Api, motion: Digest, petition: Petition) -> Answer {
     let status = confirmed(api, |deadline| take(api, &petition, deadline)).await?;
     let code = if status == Outcome::Pending { StatusCode::ACCEPTED } else { StatusCode::OK };
-    Ok((code, Json(PetitionReceipt { status, motion })))
+    Ok((code, Json(PetitionReceipt { status, motion, hint: None })))
 }
 
 async fn take(api: &Api, petition: &Petition, deadline: Instant) -> Result<Outcome, ErrorBody> {

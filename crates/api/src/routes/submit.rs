@@ -137,21 +137,20 @@ fn receipt_for_a_former_key(
     }
 }
 
-/// The answer to a rightly signed entry whose slot has a verdict that settles it. That needs no ledger.
+/// What the verdict of an entry's slot proves of it, which needs no ledger. It checks no signature.
 pub fn closed_receipt(history: &Proved, entry: &Entry) -> Result<Option<Receipt>, ErrorBody> {
     let (block, report) = match entry {
         Entry::Block(signed) => (signed.message.reference(), None),
         Entry::Report(signed) => (signed.message.block, Some(&signed.message)),
         _ => return Ok(None),
     };
-    let verdict =
-        history.find(block.shard, block.slot)?.filter(|_| authenticate(history, entry).is_ok());
-    let verdict = verdict.filter(|it| report.is_none() || it.disputed || it.block() != block);
-    let admissibility = verdict.map(|verdict| match report {
+    let Some(verdict) = history.find(block.shard, block.slot)? else { return Ok(None) };
+    let admissibility = match report {
         Some(report) => admissibility_in_closed_slot(Some(&verdict), report),
         None => standing_of_block(&verdict, block),
-    });
-    admissibility.map(|admissibility| receipt(block, Some(admissibility))).transpose()
+    };
+    let uncertain = report.is_some() && !verdict.disputed;
+    Ok(Some(Receipt { uncertain, ..receipt(block, Some(admissibility))? }))
 }
 
 fn standing_of_block(verdict: &Verdict, block: BlockRef) -> Admissibility {
@@ -247,7 +246,7 @@ fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Rece
             return Err(fail(code, &refusal));
         }
     };
-    Ok(Receipt { status, block, conflicting, uncertain: false })
+    Ok(Receipt { status, conflicting, ..Receipt::pending(block) })
 }
 
 impl IntoResponse for Receipt {

@@ -1,6 +1,6 @@
 //! Motions, the handovers that they lead to, and both in words.
 
-use super::Outcome;
+use super::{Hint, Outcome};
 use lattice_ledger::Ledger;
 use lattice_protocol::{
     Change, Digest, Handover, HexBytes, Motion, Payroll, Release, Rules, StakeChange, Tenure,
@@ -96,6 +96,10 @@ pub struct PetitionReceipt {
     /// The motion's id.
     #[schema(value_type = String)]
     pub motion: Digest,
+    /// Only from a follower, which can prove no such outcome, and so always says `pending`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub hint: Option<Hint>,
 }
 
 /// One key's time in a seat.

@@ -21,7 +21,7 @@ pub use lattice_ledger::{
     BenchCause, bench_cause, benchings, may_be_unnoted, opener, uncertain_benchings,
 };
 pub use progress::{Class, Milestone, Moment, Progress, Step};
-pub use receipt::{ErrorBody, ErrorCode, Outcome, Receipt, Resume};
+pub use receipt::{ErrorBody, ErrorCode, Hint, Outcome, Receipt, Resume, WaitsFor};
 pub use shards::{ShardDetail, ShardEntry, ShardList, ShardState};
 pub use state::{
     AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,

@@ -26,6 +26,42 @@ pub struct Receipt {
     /// Only with `late`, and absent unless true: the node cannot tell whether the report had counted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uncertain: bool,
+    /// Only with `pending`, and only if the node knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub waits_for: Option<WaitsFor>,
+    /// Only from a follower, and only where it cannot prove as much.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub hint: Option<Hint>,
+}
+
+impl Receipt {
+    pub fn pending(block: BlockRef) -> Self {
+        let (conflicting, uncertain, waits_for, hint) = <_>::default();
+        Self { status: Outcome::Pending, block, conflicting, uncertain, waits_for, hint }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum WaitsFor {
+    /// The block is in the log, but lapses unless the validators get its data.
+    Data,
+    /// A follower answers 200 only once it has the block's verdict. Send it again until then, or
+    /// read `hint`, or send it to a validator.
+    Proof,
+}
+
+/// What a follower's upstreams have answered. They may lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hint {
+    /// Never `pending`.
+    pub status: Outcome,
+    #[serde(default)]
+    pub conflicting: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncertain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

@@ -2,7 +2,7 @@
 
 use crate::{
     mock::SEED,
-    rig::{Running, Validator, genesis, listen, verdict},
+    rig::{Running, Validator, genesis, hinted, listen, verdict},
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use lattice_api::{
@@ -37,7 +37,7 @@ async fn in_a_circle_a_submission_reaches_the_validator_once_and_no_one_stays_re
         .await;
     let blocks = [1, 2, 3].map(|slot| block(slot, 1));
     for (follower, block) in circle.iter().zip(&blocks) {
-        assert_eq!(follower.client.submit_block(block).await.unwrap().status, Outcome::Counted);
+        assert_eq!(hinted(follower.client.submit_block(block).await.unwrap()), Outcome::Counted);
     }
     assert_eq!(validator.conduct.lock().blocks, blocks.map(|block| block.message));
 
@@ -103,7 +103,7 @@ async fn a_receipt_does_not_wait_until_the_request_to_a_hung_upstream_times_out(
     let (_, hung, follower) = behind_two().await;
     hung.conduct.lock().hangs = true;
     let sent = Instant::now();
-    assert_eq!(follower.client.submit_block(&block(1, 1)).await.unwrap().status, Outcome::Counted);
+    assert_eq!(hinted(follower.client.submit_block(&block(1, 1)).await.unwrap()), Outcome::Counted);
     assert!(sent.elapsed() < Duration::from_secs(6));
 }
 
@@ -185,7 +185,7 @@ async fn so_does_each_of_a_circle() {
 /// On a crowded machine an upstream can look silent for a moment.
 async fn last_word(of: &Running, block: &Signed<Block>) -> Result<Outcome, Option<ErrorCode>> {
     let answer = once_sure(|| of.client.submit_block(block)).await;
-    answer.map(|receipt| receipt.status).map_err(|error| error.code())
+    answer.map(hinted).map_err(|error| error.code())
 }
 
 #[tokio::test]
@@ -209,7 +209,7 @@ async fn one_shard_s_backlog_leaves_a_place_for_another_shard_at_the_same_addres
     assert_eq!(backlog.next().await.unwrap().unwrap_err().code(), Some(ErrorCode::Busy));
     let modest = Block { shard: 1, ..block(1, 1).message };
     let modest = Secret::test_producer(SEED, 1).sign(genesis().id(), modest);
-    assert_eq!(client.submit_block(&modest).await.unwrap().status, Outcome::Counted);
+    assert_eq!(hinted(client.submit_block(&modest).await.unwrap()), Outcome::Counted);
 }
 
 #[tokio::test]
@@ -220,8 +220,9 @@ async fn only_a_validator_can_say_whether_a_report_on_an_undisputed_block_had_co
     let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
     let report = Report { validator: 0, block: verdict(0).block(), reading };
     let report = Secret::test_validator(SEED, 0).sign(genesis().id(), report);
-    let receipt = once_sure(|| follower.client.submit_report(&report)).await;
-    assert_eq!(receipt.unwrap().status, Outcome::Repeat);
+    let receipt = once_sure(|| follower.client.submit_report(&report)).await.unwrap();
+    assert_eq!((receipt.status, receipt.uncertain), (Outcome::Late, true));
+    assert_eq!(receipt.hint.unwrap().status, Outcome::Repeat);
 }
 
 #[tokio::test]
@@ -238,13 +239,22 @@ async fn a_live_page_is_called_a_validator_s_and_not_missing() {
 
 /// The mock says `counted`, and logs nothing.
 #[tokio::test]
-#[should_panic(expected = "the receipt is forged")]
-async fn known_issue_a_lone_upstream_cannot_forge_a_receipt() {
+async fn a_lone_upstream_cannot_forge_a_receipt_and_a_verdict_brings_the_true_one() {
     let liar = Validator::with(&genesis(), &[]).await;
-    let follower = Running::behind(&[&liar.url]).await;
-    liar.run_until(|| follower.is_ready_with(0)).await;
-    let word = last_word(&follower, &block(1, 1)).await;
-    assert!(word != Ok(Outcome::Counted), "the receipt is forged");
+    let near = Running::behind(&[&liar.url]).await;
+    let far = Running::behind(&[near.client.url()]).await;
+    liar.run_until(|| far.is_ready_with(0)).await;
+    // As one that was signed before a change of keys, this one is forwarded even after its verdict.
+    let by_another_key = Signed { signature: block(9, 1).signature, ..block(0, 1) };
+    for (follower, sent) in [&near, &far].into_iter().zip([block(0, 1), by_another_key]) {
+        assert_eq!(last_word(follower, &sent).await, Ok(Outcome::Counted));
+    }
+    liar.grow(&[Verdict { digest: block(0, 1).message.reference().digest, ..verdict(0) }]);
+    liar.run_until(|| far.is_ready_with(1)).await;
+    for sent in [block(0, 1), by_another_key] {
+        let receipt = once_sure(|| far.client.submit_block(&sent)).await.unwrap();
+        assert_eq!((receipt.status, receipt.hint), (Outcome::Repeat, None));
+    }
 }
 
 /// The second mock answers as a validator does that cannot ask a quorum. So would one that has taken

@@ -2,7 +2,7 @@
 
 use crate::{
     mock::{Mock, SEED},
-    rig::{Running, Validator, genesis, verdict, verdicts},
+    rig::{Running, Validator, genesis, hinted, verdict, verdicts},
 };
 use futures::future::join_all;
 use lattice_api::{
@@ -61,7 +61,7 @@ async fn follow_past(lost: Range<u64>) {
     let (receipt, ()) = tokio::join!(follower.client.submit_block(&block), async {
         validator.run_until(|| !validator.conduct.lock().blocks.is_empty()).await
     });
-    assert_eq!(receipt.unwrap().status, Outcome::Counted);
+    assert_eq!(hinted(receipt.unwrap()), Outcome::Counted);
 
     follower.task.abort();
     let restarted = Running::on(&genesis(), &disk.crash(count).into(), &[&validator.url]).await;

@@ -12,7 +12,7 @@ use axum::{
 use lattice_api::{
     client::Client,
     following::{Stretch, Testimony, UpstreamState},
-    wire::{ErrorCode, Outcome, Receipt, Status},
+    wire::{ErrorCode, Outcome, Receipt, Status, WaitsFor},
 };
 use lattice_follower::Follower;
 use lattice_protocol::{Block, Committee, Decision, Digest, Report, Signed, Succession, Verdict};
@@ -27,6 +27,12 @@ use std::{
     time::Duration,
 };
 use tokio::{net::TcpListener, task::JoinHandle, time::sleep};
+
+/// What the upstreams have said, in a receipt that rightly claims nothing itself.
+pub fn hinted(receipt: Receipt) -> Outcome {
+    assert_eq!((receipt.status, receipt.waits_for), (Outcome::Pending, Some(WaitsFor::Proof)));
+    receipt.hint.unwrap().status
+}
 
 pub fn genesis() -> Arc<Committee> {
     mock::genesis(4, 4)
@@ -143,18 +149,11 @@ impl Validator {
             if let Some(code) = for_blocks.lock().refuses {
                 return Err(code.because("it says so"));
             }
-            Ok(Receipt {
-                status: Outcome::Counted,
-                block: block.message.reference(),
-                conflicting: false,
-                uncertain: false,
-            })
+            Ok(Receipt { status: Outcome::Counted, ..Receipt::pending(block.message.reference()) })
         };
         let take_report = async |Json(report): Json<Signed<Report>>| Receipt {
             status: Outcome::Repeat,
-            block: report.message.block,
-            conflicting: false,
-            uncertain: false,
+            ..Receipt::pending(report.message.block)
         };
         let take_proof = async move |Json(it)| for_proofs.lock().testimonies.push(it);
         let misbehave = move |request: Request, next: Next| {

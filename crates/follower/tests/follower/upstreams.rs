@@ -278,8 +278,7 @@ async fn upstreams_that_share_a_thin_line_do_not_starve_each_other() {
 
 /// The middle follower has a validator that cannot ask its peers, and a follower of a sound one.
 #[tokio::test]
-#[should_panic(expected = "the question goes unanswered")]
-async fn known_issue_a_follower_behind_one_with_a_mute_validator_is_sure_too() {
+async fn a_follower_behind_one_with_a_mute_validator_is_sure_too() {
     let sound = Validator::with(&genesis(), &[]).await;
     let mute = Validator::of(&sound).await;
     let beside = Running::behind(&[&sound.url]).await;
@@ -296,4 +295,30 @@ async fn known_issue_a_follower_behind_one_with_a_mute_validator_is_sure_too() {
         sound.run_until(|| answer.is_finished()).await;
         assert!(answer.await.unwrap().is_ok(), "{flaw}");
     }
+}
+
+#[tokio::test]
+async fn no_question_goes_on_circling_among_followers_whose_only_validator_is_mute() {
+    let mute = Validator::with(&genesis(), &[]).await;
+    let places = [listen().await, listen().await, listen().await];
+    let urls = places.each_ref().map(|(_, url)| url.clone());
+    let mesh = places.map(|place| {
+        let others = urls.iter().filter(|url| **url != place.1).map(String::as_str);
+        let upstreams = Vec::from_iter(others.chain([&*mute.url]));
+        Running::at(place, &genesis(), &<_>::default(), &upstreams)
+    });
+    let is_set = |it: &Running| it.is_ready_with(0) && (0..3).all(|nth| it.state(nth) == Current);
+    mute.run_until(|| mesh.iter().all(is_set)).await;
+    mute.conduct.lock().claims = Some((Duration::ZERO, None));
+    assert!(mesh[0].client.current_status().await.is_err());
+    let mut last = (mute.conduct.lock().statuses, std::time::Instant::now());
+    mute.run_until(|| {
+        let statuses = mute.conduct.lock().statuses;
+        assert!(statuses < 100, "the question circles");
+        if statuses > last.0 {
+            last = (statuses, std::time::Instant::now());
+        }
+        last.1.elapsed().as_secs() >= 2
+    })
+    .await;
 }
