@@ -1,11 +1,11 @@
-//! The ledgers of protocols 1 to 5, as releases 0.1.0 to 0.5.0 ran them. **What they compute may
+//! The ledgers of protocols 1 to 6, as releases 0.1.0 to 0.6.0 ran them. **What they compute may
 //! not change**, faults included: a quorum has signed it, down to the encoding of their state.
 //!
 //! A [`FrozenLedger`] replays the old heights that a journal or a peer still holds, and leaves an
 //! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs and
-//! signed statements fix for good, and `Log2`.
+//! signed reports fix for good, and `Log2`. Blocks, entries and petitions are its own.
 //! The numbers in comments (B1, D2, ...) are those of each release's docs.
-//! What two protocols had in common is in the modules beside `v1` to `v5`.
+//! What two protocols had in common is in the modules beside `v1` to `v6`.
 
 mod calibration;
 mod governance;
@@ -13,6 +13,7 @@ mod legacy;
 mod offences;
 mod ratios;
 mod sampling;
+mod statements;
 mod suspicion;
 #[cfg(test)]
 mod tests;
@@ -21,13 +22,16 @@ mod v2;
 mod v3;
 mod v4;
 mod v5;
+mod v6;
 mod verdict;
 mod wire;
 
+pub use statements::Block;
 pub use v1::follows_from_reports as follows_protocol_1;
 pub use v2::bequest as protocol_2;
 pub use v3::{roster::BenchCause, sanctions::benchings};
-pub use v5::{Ledger as Inheritance, inheritance};
+pub use v5::{Ledger as Protocol5, inheritance as protocol_5};
+pub use v6::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 
 use lattice_protocol::{
@@ -50,6 +54,7 @@ enum Protocol {
     Third(Box<v3::Ledger>),
     Fourth(Box<v4::Ledger>),
     Fifth(Box<v5::Ledger>),
+    Sixth(Box<v6::Ledger>),
 }
 
 /// What one height did.
@@ -77,6 +82,10 @@ impl FrozenLedger {
                 let ledger = v5::Ledger::new(rules).with_reference(*reference_probe_ns);
                 Protocol::Fifth(ledger.with_stakes(stakes).into())
             }
+            6 => {
+                let ledger = v6::Ledger::new(rules).with_reference(*reference_probe_ns);
+                Protocol::Sixth(ledger.with_stakes(stakes).into())
+            }
             _ => return None,
         }))
     }
@@ -89,6 +98,7 @@ impl FrozenLedger {
             3 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Third(old), tree)),
             4 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fourth(old), tree)),
             5 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fifth(old), tree)),
+            6 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Sixth(old), tree)),
             _ => return None,
         };
         read.ok().map(|(ledger, verdicts)| (Self(ledger), verdicts))
@@ -116,6 +126,12 @@ impl FrozenLedger {
                 postcard::to_extend(&(ledger, verdicts), head(stakes, enacted))
             }
             Protocol::Fifth(ledger) => {
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                let mut head = head(stakes, &ledger.governance.enacted);
+                head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
+                postcard::to_extend(&(ledger, verdicts), head)
+            }
+            Protocol::Sixth(ledger) => {
                 let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
                 let mut head = head(stakes, &ledger.governance.enacted);
                 head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
@@ -173,7 +189,7 @@ impl FrozenLedger {
                 (Protocol::Fourth(ledger.into()), replayed)
             }
             (_, 5) => {
-                let (body, mut ledger) = (v5::Body::decode(body)?, self.inheritance());
+                let ((body, _), mut ledger) = (v5::Body::decode(body)?, self.as_protocol_5()?);
                 let chance = v3::Chance::new(body.seed, header.view);
                 let mut replayed =
                     ledger.apply(header.time_us, chance, &body.entries, &body.skipped);
@@ -186,6 +202,24 @@ impl FrozenLedger {
                 ledger.govern(header.height, &body.petitions);
                 (Protocol::Fifth(ledger.into()), replayed)
             }
+            (_, 6) => {
+                let ((body, rest), mut ledger) = (v5::Body::decode(body)?, self.inheritance());
+                let drops_doubtful_motions: bool = postcard::from_bytes(rest).ok()?;
+                let chance = v3::Chance::new(body.seed, header.view);
+                let mut replayed =
+                    ledger.apply(header.time_us, chance, &body.entries, &body.skipped);
+                if body.is_crowded {
+                    ledger.note_crowding(&mut replayed);
+                }
+                if body.puts_off_changes {
+                    ledger.put_off_changes(header.height);
+                }
+                if drops_doubtful_motions && !matches!(self.0, Protocol::Sixth(_)) {
+                    ledger.drop_doubtful_motions();
+                }
+                ledger.govern(header.height, &body.petitions);
+                (Protocol::Sixth(ledger.into()), replayed)
+            }
             _ => return None,
         };
         Some((Self(ledger), replayed))
@@ -194,12 +228,20 @@ impl FrozenLedger {
     /// The state as the last frozen protocol has it, or would take it over.
     pub fn inheritance(&self) -> Inheritance {
         match &self.0 {
-            Protocol::Fifth(ledger) => ledger.as_ref().clone(),
-            _ => self.as_protocol_4().expect("it is of an earlier protocol").into(),
+            Protocol::Sixth(ledger) => ledger.as_ref().clone(),
+            _ => self.as_protocol_5().expect("it is of an earlier protocol").into(),
         }
     }
 
     /// `None` if it is of a later protocol.
+    pub fn as_protocol_5(&self) -> Option<Protocol5> {
+        match &self.0 {
+            Protocol::Fifth(ledger) => Some(ledger.as_ref().clone()),
+            _ => self.as_protocol_4().map(Into::into),
+        }
+    }
+
+    /// Likewise.
     fn as_protocol_4(&self) -> Option<v4::Ledger> {
         match &self.0 {
             Protocol::Fourth(ledger) => Some(ledger.as_ref().clone()),
@@ -213,13 +255,13 @@ impl FrozenLedger {
             Protocol::First(ledger) => Bequest::from(v2::Ledger::from(ledger.as_ref())).into(),
             Protocol::Second(ledger) => Bequest::from(ledger.as_ref().clone()).into(),
             Protocol::Third(ledger) => ledger.as_ref().clone(),
-            Protocol::Fourth(_) | Protocol::Fifth(_) => return None,
+            Protocol::Fourth(_) | Protocol::Fifth(_) | Protocol::Sixth(_) => return None,
         })
     }
 }
 
 impl From<Bequest> for Inheritance {
     fn from(old: Bequest) -> Self {
-        v4::Ledger::from(v3::Ledger::from(old)).into()
+        v5::Ledger::from(v4::Ledger::from(v3::Ledger::from(old))).into()
     }
 }

@@ -1,8 +1,9 @@
 //! Entries, petitions and bodies as protocols 1 and 2 encoded them. The first knew only a part,
 //! and protocol 3 had the same but for its passes and its bodies.
 
+use crate::statements::Block;
 use lattice_protocol::{
-    Block, BlockRef, Change, Digest, HexBytes, Reading, Report, Signature, Signed, ValidatorId,
+    BlockRef, Change, Digest, HexBytes, Reading, Report, Signature, Signed, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -156,7 +156,7 @@ impl Genesis {
             1 | 2 => self.rules.validate_v1()?,
             // Scenarios that were written for protocol 3 must still run.
             4 | 5 if !self.testnet => self.rules.validate_v4()?,
-            PROTOCOL_VERSION if !self.testnet => self.rules.validate()?,
+            6..=PROTOCOL_VERSION if !self.testnet => self.rules.validate()?,
             3..=PROTOCOL_VERSION => self.rules.validate_v3()?,
             unknown => return Err(GenesisError::Version(unknown)),
         }

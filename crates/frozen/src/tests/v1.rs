@@ -1,4 +1,5 @@
 use super::signed;
+use crate::statements::Block;
 use crate::{
     v1::{Answer, Ledger, OpenBlock},
     wire::{Entry, Hello, Pass},

@@ -1,4 +1,5 @@
 use super::signed;
+use crate::statements::Block;
 use crate::{
     v2::{Answer, Ledger, OpenBlock, Phase},
     wire::{Approval, Entry, Hello, Lanes, Motion, Outage, Pass, Petition},

@@ -7,6 +7,7 @@ use super::{
         overrun, probe_ns, reading, rules, timeout, valid,
     },
 };
+use crate::statements::Block;
 use crate::{
     v3::{
         Chance, Ledger,

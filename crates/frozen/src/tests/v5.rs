@@ -1,4 +1,4 @@
-//! Protocol 5, whose log has the blocks of protocol 3's, answered with readings and guarded reports.
+//! Protocols 5 and 6, whose log has the blocks of protocol 3's, answered with readings and guarded reports.
 
 use super::{
     signed,
@@ -9,110 +9,14 @@ use super::{
     v3::{Truth, truth},
 };
 use crate::{
+    statements::{Entry, Pass, PassCause, Petition},
     v3::Chance,
-    v5::{
-        Ledger,
-        inheritance::{Band, OpenBlock, Phase},
-    },
 };
 use lattice_protocol::*;
 use std::fmt::Write;
 
 fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
     Entry::Report(signed(Report { validator, block, reading }))
-}
-
-/// N6
-fn restate(band: Band, rules: &Rules, reading: Reading) -> Option<Reading> {
-    let scaled_time = u128::from(reading.time_us) * 1_000_000;
-    let with_ratio = |ppm: u128| Some(Reading { ratio_ppm: ppm.try_into().ok()?, ..reading });
-    let restated = match (band, reading.estimate_us()) {
-        _ if band.holds(rules, reading) => reading,
-        // A run that has ended took at least that long too.
-        (Band::Bad, _) => Reading { finding: Finding::Unfinished, ..reading },
-        (_, estimate_us) if estimate_us > rules.overrun_us => return None,
-        (Band::Short { low_us, .. }, estimate_us) if estimate_us < low_us => {
-            with_ratio(scaled_time / u128::from(low_us))?
-        }
-        (Band::Short { high_us, .. }, _) => with_ratio(scaled_time.div_ceil(high_us.into()))?,
-    };
-    band.holds(rules, restated).then(|| restated.guarded())
-}
-
-fn accuser(open: &OpenBlock) -> Option<ValidatorId> {
-    open.order.validators[12..].iter().copied().find(|v| v % 3 == 1)
-}
-
-/// Lies are plain reports. The truth is a reading, or a guarded report once there is a band.
-fn answer(rules: &Rules, open: &OpenBlock, validator: ValidatorId, height: u32) -> Option<Entry> {
-    let (block, truth) = (open.reference, truth(open.block));
-    let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
-    let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
-    let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
-    let pass = |cause| Some(Entry::Pass(signed(Pass { validator, block, cause })));
-    let (claim, is_lie) = match truth {
-        Truth::Accused | Truth::Ignored if accuser(open) == Some(validator) => (timeout(), true),
-        Truth::Borderline if accuser(open) == Some(validator) => (overrun(), true),
-        Truth::Borderline => (valid(if backs { 1000 } else { 1700 }), false),
-        Truth::Withheld if !is_cartel => return pass(PassCause::Unavailable),
-        Truth::Flood if backs && !is_cartel => return pass(PassCause::Refused),
-        Truth::Overlong | Truth::Flood if !backs && !is_cartel => (overrun(), false),
-        Truth::Invalid if !backs => (reading(Finding::Invalid, honest_ms), false),
-        Truth::Good | Truth::Accused | Truth::Ignored => (valid(honest_ms), false),
-        _ => (valid(honest_ms), true),
-    };
-    let probe_ns = probe_ns(validator, height);
-    let time_us = (claim.time_us * u64::from(probe_ns)).div_ceil(PROBE_NS.into());
-    let reading = Reading { time_us, ratio_ppm: probe_ns, probe_ns, ..claim };
-    Some(match open.band {
-        _ if is_lie => report(validator, block, reading),
-        Some(band) => report(validator, block, restate(band, rules, reading)?),
-        None => Entry::Reading(signed(BlockReading { validator, block, reading })),
-    })
-}
-
-fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
-    let shards = (0..40).filter(|&shard| height == 200 || u32::from(shard) % 20 == height % 20);
-    let slots = if height == 200 { 0..4 } else { 0..1 };
-    let blocks =
-        shards.flat_map(|shard| slots.clone().map(move |n| block(shard, height + 1000 * n)));
-    let mut entries: Vec<Entry> = blocks.map(|block| Entry::Block(signed(block))).collect();
-    for validator in (0..VALIDATORS).filter(|&v| {
-        is_up(v, height)
-            && ((ledger.seats.contains(v) && ledger.roster.get(v).heard_us.is_none())
-                || ledger.is_called(v))
-    }) {
-        let (seen_us, probe_ns) = (ledger.now_us, probe_ns(validator, height));
-        entries.push(Entry::Hello(signed(Hello { validator, seen_us, probe_ns })));
-    }
-    if height.is_multiple_of(15) {
-        let (validator, seen_us) = ((height % 2) as ValidatorId, ledger.now_us);
-        let count = u64::from(1 + height % 64).try_into().unwrap();
-        entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
-    }
-    for open in ledger.blocks.iter() {
-        let age_s = ((ledger.now_us - open.logged_us) / SECOND) as usize;
-        let mut asked: Vec<ValidatorId> = match (open.phase, truth(open.block)) {
-            (Phase::Disputed(_), Truth::Ignored) | (_, Truth::Abandoned) => Vec::new(),
-            (Phase::Checking, Truth::Borderline | Truth::Ignored) if open.held.is_empty() => {
-                Vec::from_iter(accuser(open))
-            }
-            (Phase::Backing, _) => open.order.first(6 + 4 * age_s).to_vec(),
-            (Phase::Checking, _) => open.order.first(33 + 8 * age_s).to_vec(),
-            (Phase::Disputed(_), _) => (0..VALIDATORS).collect(),
-        };
-        asked.retain(|&validator| !open.has_reported(validator));
-        let answers_now = |&v: &ValidatorId| is_up(v, height) && lot(&[v.into(), height], 2) == 0;
-        let answer = |v| answer(ledger.rules_of(open), open, v, height);
-        entries.extend(asked.into_iter().filter(answers_now).filter_map(answer));
-        // One second version and one wild ratio, for the evidence that the ledger keeps.
-        if let Some(first) = open.evidence.first().filter(|_| height.is_multiple_of(30)) {
-            entries.push(report(8, open.reference, valid(1).guarded()));
-            entries.push(report(first.validator, open.reference, timeout()));
-            entries.push(report(7, open.reference, Reading { ratio_ppm: 1, ..valid(1) }));
-        }
-    }
-    entries
 }
 
 fn consents(motion: &Petition, approvers: ValidatorId) -> (Vec<Petition>, Vec<Petition>) {
@@ -124,69 +28,207 @@ fn consents(motion: &Petition, approvers: ValidatorId) -> (Vec<Petition>, Vec<Pe
     )
 }
 
-/// A seat is vacated first. Of the later motions one stays open, and the others pass by the last height.
-fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
-    let motion = |validator, changes| {
-        let motion =
-            Motion { validator, serial: ledger.governance.next_serial(validator), changes };
-        Petition::from(signed(Proposal::new(motion, None, &ledger.rules)))
+macro_rules! golden_log {
+    ($protocol:ident, $checkers:literal, $digests:literal) => {
+        mod $protocol {
+            use super::*;
+            use crate::$protocol::{
+                Ledger,
+                inheritance::{Band, OpenBlock, Phase},
+            };
+
+            /// N6
+            fn restate(band: Band, rules: &Rules, reading: Reading) -> Option<Reading> {
+                let scaled_time = u128::from(reading.time_us) * 1_000_000;
+                let with_ratio =
+                    |ppm: u128| Some(Reading { ratio_ppm: ppm.try_into().ok()?, ..reading });
+                let restated = match (band, reading.estimate_us()) {
+                    _ if band.holds(rules, reading) => reading,
+                    // A run that has ended took at least that long too.
+                    (Band::Bad, _) => Reading { finding: Finding::Unfinished, ..reading },
+                    (_, estimate_us) if estimate_us > rules.overrun_us => return None,
+                    (Band::Short { low_us, .. }, estimate_us) if estimate_us < low_us => {
+                        with_ratio(scaled_time / u128::from(low_us))?
+                    }
+                    (Band::Short { high_us, .. }, _) => {
+                        with_ratio(scaled_time.div_ceil(high_us.into()))?
+                    }
+                };
+                band.holds(rules, restated).then(|| restated.guarded())
+            }
+
+            fn accuser(open: &OpenBlock) -> Option<ValidatorId> {
+                open.order.validators[12..].iter().copied().find(|v| v % 3 == 1)
+            }
+
+            /// Lies are plain reports. The truth is a reading, or a guarded report once there is a band.
+            fn answer(
+                rules: &Rules,
+                open: &OpenBlock,
+                validator: ValidatorId,
+                height: u32,
+            ) -> Option<Entry> {
+                let (block, truth) = (open.reference, truth(open.block));
+                let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
+                let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
+                let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
+                let pass = |cause| Some(Entry::Pass(signed(Pass { validator, block, cause })));
+                let (claim, is_lie) = match truth {
+                    Truth::Accused | Truth::Ignored if accuser(open) == Some(validator) => {
+                        (timeout(), true)
+                    }
+                    Truth::Borderline if accuser(open) == Some(validator) => (overrun(), true),
+                    Truth::Borderline => (valid(if backs { 1000 } else { 1700 }), false),
+                    Truth::Withheld if !is_cartel => return pass(PassCause::Unavailable),
+                    Truth::Flood if backs && !is_cartel => return pass(PassCause::Refused),
+                    Truth::Overlong | Truth::Flood if !backs && !is_cartel => (overrun(), false),
+                    Truth::Invalid if !backs => (reading(Finding::Invalid, honest_ms), false),
+                    Truth::Good | Truth::Accused | Truth::Ignored => (valid(honest_ms), false),
+                    _ => (valid(honest_ms), true),
+                };
+                let probe_ns = probe_ns(validator, height);
+                let time_us = (claim.time_us * u64::from(probe_ns)).div_ceil(PROBE_NS.into());
+                let reading = Reading { time_us, ratio_ppm: probe_ns, probe_ns, ..claim };
+                Some(match open.band {
+                    _ if is_lie => report(validator, block, reading),
+                    Some(band) => report(validator, block, restate(band, rules, reading)?),
+                    None => Entry::Reading(signed(BlockReading { validator, block, reading })),
+                })
+            }
+
+            fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
+                let shards =
+                    (0..40).filter(|&shard| height == 200 || u32::from(shard) % 20 == height % 20);
+                let slots = if height == 200 { 0..4 } else { 0..1 };
+                let blocks = shards
+                    .flat_map(|shard| slots.clone().map(move |n| block(shard, height + 1000 * n)));
+                let mut entries: Vec<Entry> =
+                    blocks.map(|block| Entry::Block(signed(block))).collect();
+                for validator in (0..VALIDATORS).filter(|&v| {
+                    is_up(v, height)
+                        && ((ledger.seats.contains(v) && ledger.roster.get(v).heard_us.is_none())
+                            || ledger.is_called(v))
+                }) {
+                    let (seen_us, probe_ns) = (ledger.now_us, probe_ns(validator, height));
+                    entries.push(Entry::Hello(signed(Hello { validator, seen_us, probe_ns })));
+                }
+                if height.is_multiple_of(15) {
+                    let (validator, seen_us) = ((height % 2) as ValidatorId, ledger.now_us);
+                    let count = u64::from(1 + height % 64).try_into().unwrap();
+                    entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
+                }
+                for open in ledger.blocks.iter() {
+                    let age_s = ((ledger.now_us - open.logged_us) / SECOND) as usize;
+                    let mut asked: Vec<ValidatorId> = match (open.phase, truth(open.block)) {
+                        (Phase::Disputed(_), Truth::Ignored) | (_, Truth::Abandoned) => Vec::new(),
+                        (Phase::Checking, Truth::Borderline | Truth::Ignored)
+                            if open.held.is_empty() =>
+                        {
+                            Vec::from_iter(accuser(open))
+                        }
+                        (Phase::Backing, _) => open.order.first(6 + 4 * age_s).to_vec(),
+                        (Phase::Checking, _) => open.order.first(33 + 8 * age_s).to_vec(),
+                        (Phase::Disputed(_), _) => (0..VALIDATORS).collect(),
+                    };
+                    asked.retain(|&validator| !open.has_reported(validator));
+                    let answers_now =
+                        |&v: &ValidatorId| is_up(v, height) && lot(&[v.into(), height], 2) == 0;
+                    let answer = |v| answer(ledger.rules_of(open), open, v, height);
+                    entries.extend(asked.into_iter().filter(answers_now).filter_map(answer));
+                    // One second version and one wild ratio, for the evidence that the ledger keeps.
+                    if let Some(first) = open.evidence.first().filter(|_| height.is_multiple_of(30))
+                    {
+                        entries.push(report(8, open.reference, valid(1).guarded()));
+                        entries.push(report(first.validator, open.reference, timeout()));
+                        entries.push(report(
+                            7,
+                            open.reference,
+                            Reading { ratio_ppm: 1, ..valid(1) },
+                        ));
+                    }
+                }
+                entries
+            }
+
+            /// A seat is vacated first. Of the later motions one stays open, and the others pass by the last height.
+            fn petitions(ledger: &Ledger, height: u32) -> Vec<Petition> {
+                let motion = |validator, changes| {
+                    let motion = Motion {
+                        validator,
+                        serial: ledger.governance.next_serial(validator),
+                        changes,
+                    };
+                    Petition::Proposal(signed(Proposal::new(motion, None, &ledger.rules)).into())
+                };
+                if height == 330 {
+                    let vacating = motion(1, vec![Change::VacateSeat { validator: 7 }]);
+                    return [vec![vacating.clone()], consents(&vacating, 600).0].concat();
+                } else if height != LEAP {
+                    return Vec::new();
+                }
+                let identity = |nth| Secret::test_newcomer(0, nth).identity();
+                let seat = |nth| Change::Seat {
+                    validator: nth * 60,
+                    identity: identity(nth),
+                    address: "new:1".into(),
+                };
+                let new_rules =
+                    Change::Rules(Rules { validators: VALIDATORS - 1, ..rules(4, $checkers) });
+                let passing = motion(1, (0..15).map(seat).chain([new_rules]).collect());
+                let own =
+                    motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
+                let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
+                let validator = VALIDATORS + 2;
+                let key = |kind: u8| Digest::of(&[&[kind], &u32::from(validator).to_be_bytes()]);
+                let identity = Identity {
+                    signing_key: key(0),
+                    voting_key: HexBytes(key(1).0.repeat(3).try_into().unwrap()),
+                    link_key: key(2),
+                    draw_key: key(3),
+                    possession: <_>::default(),
+                };
+                let resizing = motion(
+                    4,
+                    vec![
+                        Change::AddShard { shard: 40, key: HexBytes([1; 32]) },
+                        Change::RetireShard { shard: 2 },
+                        StakeChange { validator: 5, revision: 0, amount: -7 }.into(),
+                        Change::AddSeat { validator, identity, address: "new:1".into() },
+                    ],
+                );
+                let [first, second] = [&passing, &resizing].map(|motion| consents(motion, 601));
+                [vec![passing, own, open, resizing], first.0, second.0, second.1, first.1].concat()
+            }
+
+            #[test]
+            fn a_log_of_900_validators_reaches_the_digests_of_its_release() {
+                let (mut ledger, mut verdicts) =
+                    (Ledger::new(&rules(3, 30)), merkle::Frontier::default());
+                let mut lines = String::new();
+                for height in 1..=HEIGHTS {
+                    let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
+                    let chance = Chance::new(Digest::of(&[&height.to_be_bytes()]), height.into());
+                    let entries = entries(&ledger, height);
+                    let skipped: Vec<_> =
+                        (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
+                    let effects = ledger.apply(ledger.now_us + step_us, chance, &entries, &skipped);
+                    ledger.govern(height.into(), &petitions(&ledger, height));
+                    effects
+                        .verdicts
+                        .iter()
+                        .for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
+                    if height.is_multiple_of(HEIGHTS_PER_LINE) {
+                        let snapshot = postcard::to_stdvec(&(&ledger, &verdicts)).unwrap();
+                        let (size, digest) = (snapshot.len(), Digest::of(&[&snapshot]));
+                        let (count, root) = (verdicts.size(), verdicts.root());
+                        writeln!(lines, "{height} {count} {root} {size} {digest}").unwrap();
+                    }
+                }
+                assert_eq!(lines, include_str!($digests));
+            }
+        }
     };
-    if height == 330 {
-        let vacating = motion(1, vec![Change::VacateSeat { validator: 7 }]);
-        return [vec![vacating.clone()], consents(&vacating, 600).0].concat();
-    } else if height != LEAP {
-        return Vec::new();
-    }
-    let identity = |nth| Secret::test_newcomer(0, nth).identity();
-    let seat = |nth| Change::Seat {
-        validator: nth * 60,
-        identity: identity(nth),
-        address: "new:1".into(),
-    };
-    let new_rules = Change::Rules(Rules { validators: VALIDATORS - 1, ..rules(4, 20) });
-    let passing = motion(1, (0..15).map(seat).chain([new_rules]).collect());
-    let own = motion(2, vec![Change::Address { validator: 2, address: "moved:1".into() }]);
-    let open = motion(3, vec![Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
-    let validator = VALIDATORS + 2;
-    let key = |kind: u8| Digest::of(&[&[kind], &u32::from(validator).to_be_bytes()]);
-    let identity = Identity {
-        signing_key: key(0),
-        voting_key: HexBytes(key(1).0.repeat(3).try_into().unwrap()),
-        link_key: key(2),
-        draw_key: key(3),
-        possession: <_>::default(),
-    };
-    let resizing = motion(
-        4,
-        vec![
-            Change::AddShard { shard: 40, key: HexBytes([1; 32]) },
-            Change::RetireShard { shard: 2 },
-            StakeChange { validator: 5, revision: 0, amount: -7 }.into(),
-            Change::AddSeat { validator, identity, address: "new:1".into() },
-        ],
-    );
-    let [first, second] = [&passing, &resizing].map(|motion| consents(motion, 601));
-    [vec![passing, own, open, resizing], first.0, second.0, second.1, first.1].concat()
 }
 
-#[test]
-fn a_log_of_900_validators_reaches_the_digests_of_protocol_5() {
-    let (mut ledger, mut verdicts) = (Ledger::new(&rules(3, 30)), merkle::Frontier::default());
-    let mut lines = String::new();
-    for height in 1..=HEIGHTS {
-        let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
-        let chance = Chance::new(Digest::of(&[&height.to_be_bytes()]), height.into());
-        let entries = entries(&ledger, height);
-        let skipped: Vec<_> = (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
-        let effects = ledger.apply(ledger.now_us + step_us, chance, &entries, &skipped);
-        ledger.govern(height.into(), &petitions(&ledger, height));
-        effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
-        if height.is_multiple_of(HEIGHTS_PER_LINE) {
-            let snapshot = postcard::to_stdvec(&(&ledger, &verdicts)).unwrap();
-            let (size, digest) = (snapshot.len(), Digest::of(&[&snapshot]));
-            let (count, root) = (verdicts.size(), verdicts.root());
-            writeln!(lines, "{height} {count} {root} {size} {digest}").unwrap();
-        }
-    }
-    assert_eq!(lines, include_str!("v5.txt"));
-}
+golden_log!(v5, 20, "v5.txt");
+golden_log!(v6, 29, "v6.txt");

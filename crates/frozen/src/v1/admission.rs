@@ -5,8 +5,9 @@ use super::{
     calibration::RATIO_RANGE_PPM,
     verdict::{is_objection, refutes},
 };
+use crate::statements::Block;
 use crate::wire::{Entry, Hello, Pass};
-use lattice_protocol::{Block, BlockRef, Finding, Report, Role, Signed, ValidatorId};
+use lattice_protocol::{BlockRef, Finding, Report, Role, Signed, ValidatorId};
 
 /// Undisputed open blocks that a shard may have while the lanes have room.
 const ROUTINE_BLOCKS_MAX: usize = 6;

@@ -1,7 +1,8 @@
 //! A block that has no verdict yet: its seats and its counted reports.
 
 use super::sampling::Draw;
-use lattice_protocol::{Block, BlockRef, Evidence, Role, ValidatorId};
+use crate::statements::Block;
+use lattice_protocol::{BlockRef, Evidence, Role, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 

@@ -4,8 +4,9 @@ use super::{
     Answer, Claim, Offence, OffenceKind, OpenBlock, Phase, RATIO_RANGE_PPM, blocks::Blocks,
     offences::Offences, outages::Outages, refutes, roster::Roster,
 };
+use crate::statements::Block;
 use crate::wire::{Entry, Hello, Lanes, Pass};
-use lattice_protocol::{Block, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId};
+use lattice_protocol::{Evidence, Finding, Report, Role, Rules, Signed, ValidatorId};
 
 /// Open blocks that a shard may have. The lanes could not clear a longer queue in a block's life.
 const OPEN_BLOCKS_MAX: usize = 64;

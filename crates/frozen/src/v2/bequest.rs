@@ -2,6 +2,7 @@
 
 pub use crate::ratios::Reference;
 
+use crate::statements::Block;
 use crate::{
     governance::Governance,
     legacy::Legacy,
@@ -15,7 +16,7 @@ use crate::{
         shard::Shard,
     },
 };
-use lattice_protocol::{Block, Digest, Evidence, Rules, ValidatorId};
+use lattice_protocol::{Digest, Evidence, Rules, ValidatorId};
 use lattice_rules::Log2;
 use std::sync::Arc;
 

@@ -2,7 +2,8 @@
 
 use super::{BLOCK_LIFE_US, sampling::Draw};
 use crate::ratios::Measured;
-use lattice_protocol::{Block, BlockRef, Evidence, Role, ValidatorId};
+use crate::statements::Block;
+use lattice_protocol::{BlockRef, Evidence, Role, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,8 @@
 //! The blocks that have no verdict yet, and the slots that are taken.
 
 use super::{Dispute, OpenBlock, Phase, producers::Producer, shard::Shard};
-use lattice_protocol::{Block, BlockRef, Rules, ValidatorId};
+use crate::statements::Block;
+use lattice_protocol::{BlockRef, Rules, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -8,15 +8,14 @@ use super::{
     roster::Roster,
     wire::{Entry, Pass, PassCause},
 };
+use crate::statements::Block;
 use crate::{
     calibration::RATIO_RANGE_PPM,
     offences::{Offence, OffenceKind, Offences},
     verdict::{Claim, refutes},
     wire::{Hello, Lanes},
 };
-use lattice_protocol::{
-    Block, BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId,
-};
+use lattice_protocol::{BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId};
 
 /// The change that an entry calls for.
 pub(crate) enum Action<'a> {

@@ -2,7 +2,8 @@
 
 use super::sampling::Order;
 use crate::ratios::Measured;
-use lattice_protocol::{Block, BlockRef, Evidence, Finding, Role, Rules, ValidatorId};
+use crate::statements::Block;
+use lattice_protocol::{BlockRef, Evidence, Finding, Role, Rules, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

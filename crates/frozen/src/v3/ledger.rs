@@ -14,6 +14,7 @@ use super::{
     sanctions::sanctions,
     wire::Entry,
 };
+use crate::statements::Block;
 use crate::{
     Replayed,
     calibration::median_trim_v3,
@@ -24,8 +25,8 @@ use crate::{
     verdict::{Claim, Judgement, judge},
 };
 use lattice_protocol::{
-    Alarm, Block, BlockRef, Decision, Digest, Evidence, Extension, Finding, Penalty, Reason, Rules,
-    Side, Signers, ValidatorId, Verdict,
+    Alarm, BlockRef, Decision, Digest, Evidence, Extension, Finding, Penalty, Reason, Rules, Side,
+    Signers, ValidatorId, Verdict,
 };
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,8 @@
 //! Entries and bodies as protocol 3 encoded them. Protocol 4 added one flag to a body.
 
+use crate::statements::Block;
 use crate::wire::{Hello, Lanes, Packed, Petition};
-use lattice_protocol::{Block, BlockRef, Digest, Report, Signed, Signers, ValidatorId};
+use lattice_protocol::{BlockRef, Digest, Report, Signed, Signers, ValidatorId};
 use serde::Deserialize;
 
 #[derive(Clone, Copy, Debug, Deserialize)]

@@ -1,6 +1,7 @@
 //! Which entries count, and in what role (E1 to E6).
 
 use super::{Answer, OpenBlock, Phase, block::FRONT, blocks::Blocks, margins, roster::Roster};
+use crate::statements::Block;
 use crate::{
     calibration::RATIO_RANGE_PPM,
     offences::{Offence, OffenceKind, Offences},
@@ -8,9 +9,7 @@ use crate::{
     verdict::{Claim, refutes},
     wire::{Hello, Lanes},
 };
-use lattice_protocol::{
-    Block, BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId,
-};
+use lattice_protocol::{BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId};
 
 /// The change that an entry calls for.
 pub(crate) enum Action<'a> {

@@ -1,9 +1,8 @@
 //! A block that has no verdict yet, and the answers that count for it.
 
+use crate::statements::Block;
 use crate::v3::sampling::Order;
-use lattice_protocol::{
-    Block, BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId,
-};
+use lattice_protocol::{BlockRef, Evidence, Finding, Report, Role, Rules, Signed, ValidatorId};
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -14,6 +14,7 @@ use super::{
     ratios::Ratios,
     roster::Roster,
 };
+use crate::statements::Block;
 use crate::{
     Replayed,
     legacy::Legacy,
@@ -23,7 +24,7 @@ use crate::{
     verdict::{Claim, Judgement, judge},
 };
 use lattice_protocol::{
-    Alarm, Block, BlockRef, Decision, Evidence, Extension, Finding, Penalty, Reason, Rules, Side,
+    Alarm, BlockRef, Decision, Evidence, Extension, Finding, Penalty, Reason, Rules, Side,
     ValidatorId, Verdict,
 };
 use lattice_rules::Log2;

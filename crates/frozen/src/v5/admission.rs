@@ -1,14 +1,15 @@
 //! Which entries count, and in what role (E1 to E6, N5).
 
 use super::{Class, OpenBlock, Vote, blocks::Blocks, governance::Governance, roster::Roster};
+use crate::statements::{Block, Entry, Pass, PassCause};
 use crate::{
     calibration::RATIO_RANGE_PPM,
     offences::{Offence, OffenceKind, Offences},
     verdict::{Claim, refutes},
 };
 use lattice_protocol::{
-    Block, BlockReading, BlockRef, Entry, Evidence, Finding, Hello, Lanes, Pass, PassCause, Report,
-    Role, Rules, Seats, Signed, ValidatorId,
+    BlockReading, BlockRef, Evidence, Finding, Hello, Lanes, Report, Role, Rules, Seats, Signed,
+    ValidatorId,
 };
 
 /// The change that an entry calls for.

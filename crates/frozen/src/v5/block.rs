@@ -1,9 +1,9 @@
 //! A block that has no verdict yet, and the votes and reports that count for it.
 
 use super::{Band, Class, Vote, accepting_margin, sampling::Order};
+use crate::statements::{Block, Pass};
 use lattice_protocol::{
-    Block, BlockReading, BlockRef, Evidence, Pass, Reading, Report, Role, Rules, Signed, Signers,
-    ValidatorId,
+    BlockReading, BlockRef, Evidence, Reading, Report, Role, Rules, Signed, Signers, ValidatorId,
 };
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};

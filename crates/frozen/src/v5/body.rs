@@ -1,9 +1,9 @@
-//! The body of a height. Its entries and petitions are signed statements, which keep their form.
+//! The body of a height. Protocol 6 added one flag at its end.
 
+use crate::statements::{Entry, Petition};
 use crate::wire::Packed;
 use lattice_protocol::{
-    BlockReading, BlockRef, Digest, Entry, Petition, Reading, Signature, Signed, Signers,
-    ValidatorId,
+    BlockReading, BlockRef, Digest, Reading, Signature, Signed, Signers, ValidatorId,
 };
 use std::collections::BTreeMap;
 
@@ -19,9 +19,10 @@ pub(crate) struct Body {
 }
 
 impl Body {
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (packed, readings, petitions, skipped, is_crowded, puts_off_changes) =
-            postcard::from_bytes::<(Packed<Entry>, Readings, _, Signers, _, _)>(bytes).ok()?;
+    /// With the bytes that follow it.
+    pub fn decode(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let ((packed, readings, petitions, skipped, is_crowded, puts_off_changes), rest) =
+            postcard::take_from_bytes::<(Packed<Entry>, Readings, _, Signers, _, _)>(bytes).ok()?;
         let (seed, mut entries) = packed.unpack(Entry::Report);
         for (block, readings) in readings {
             entries.extend(readings.into_iter().map(|(validator, reading, signature)| {
@@ -30,6 +31,6 @@ impl Body {
             }));
         }
         let skipped = skipped.iter().collect();
-        Some(Self { seed, entries, petitions, skipped, is_crowded, puts_off_changes })
+        Some((Self { seed, entries, petitions, skipped, is_crowded, puts_off_changes }, rest))
     }
 }

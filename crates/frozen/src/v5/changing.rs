@@ -1,9 +1,8 @@
 //! The part of a height that follows [`Ledger::apply`]: petitions, and the changes that are due.
 
 use super::{Ledger, OpenBlock, OpenMotion};
-use lattice_protocol::{
-    BlockRef, Change, Motion, Petition, Rules, Signers, StakeChange, ValidatorId,
-};
+use crate::statements::Petition;
+use lattice_protocol::{BlockRef, Change, Motion, Rules, Signers, StakeChange, ValidatorId};
 use std::sync::Arc;
 
 impl Ledger {

@@ -1,10 +1,11 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
 use super::{SECOND_US, sizing, vacating::RollCall};
+use crate::statements::Petition;
 use crate::{v2::handover::recode, v4::inheritance as old};
 use lattice_protocol::{
-    Approval, Arrival, Change, Digest, Motion, Petition, Proposal, Release, Rules,
-    SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
+    Approval, Arrival, Change, Digest, Motion, Proposal, Release, Rules, SNAPSHOT_HEIGHTS, Seats,
+    Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::{

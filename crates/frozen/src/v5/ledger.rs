@@ -15,6 +15,7 @@ use super::{
     roster::Roster,
     sanctions::sanctions,
 };
+use crate::statements::{Block, Entry};
 use crate::{
     Replayed,
     offences::Offences,
@@ -23,8 +24,8 @@ use crate::{
     verdict::{Claim, Judgement, judge},
 };
 use lattice_protocol::{
-    Alarm, Block, BlockReading, BlockRef, Decision, Entry, Evidence, Extension, Finding, Penalty,
-    Reason, Report, Rules, Seats, Side, ValidatorId, Verdict,
+    Alarm, BlockReading, BlockRef, Decision, Evidence, Extension, Finding, Penalty, Reason, Report,
+    Rules, Seats, Side, ValidatorId, Verdict,
 };
 use lattice_rules::Log2;
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,7 @@ mod block;
 mod blocks;
 mod body;
 mod changing;
-mod class;
+pub(crate) mod class;
 mod closing;
 mod conduct;
 mod governance;
@@ -15,20 +15,20 @@ mod ledger;
 mod legacy;
 mod length;
 mod margins;
-mod orders;
+pub(crate) mod orders;
 mod producers;
 mod ratios;
-mod roster;
-mod sampling;
-mod sanctions;
+pub(crate) mod roster;
+pub(crate) mod sampling;
+pub(crate) mod sanctions;
 mod service;
 mod settling;
 mod sizing;
 mod suspicion;
 mod vacating;
-mod vote;
+pub(crate) mod vote;
 
-/// The parts of an [`Inheritance`](crate::Inheritance) that today's ledger reads field by field.
+/// The parts that protocol 6 reads field by field.
 pub mod inheritance {
     pub use super::{
         band::Band,

@@ -33,6 +33,10 @@ pub struct Orders {
 }
 
 impl Orders {
+    pub(crate) fn lists(&self) -> impl Iterator<Item = &SkipList> {
+        self.lists.iter()
+    }
+
     pub(crate) fn begin_height(&mut self, seats: &Seats, chance: Chance, skipped: &[ValidatorId]) {
         if std::mem::replace(&mut self.term, chance.term) != chance.term
             && let Some(first) = self.first_beacon.take()

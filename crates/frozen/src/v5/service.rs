@@ -6,7 +6,8 @@
 
 use super::{Ledger, OpenBlock, PATIENCE_US, Vote, conduct};
 use crate::calibration::{Calibration, RATIO_RANGE_PPM};
-use lattice_protocol::{Block, BlockReading, BlockRef, Rules, ValidatorId, Work};
+use crate::statements::Block;
+use lattice_protocol::{BlockReading, BlockRef, Rules, ValidatorId, Work};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 

@@ -5,15 +5,15 @@ use crate::{
     harness::*,
     stakes::stake,
 };
-use lattice_frozen::{FrozenLedger, Inheritance, inheritance::OpenMotion};
+use lattice_frozen::{FrozenLedger, Inheritance, Protocol5, protocol_5::OpenMotion};
 use lattice_ledger::Ledger;
 use lattice_protocol::*;
 use std::sync::Arc;
 
 /// The network came to protocol 5 at second 100, and seat 3 changed hands at second 200.
-fn left_open(changes: Vec<Change>, logged_s: u64) -> Inheritance {
+fn left_open(changes: Vec<Change>, logged_s: u64) -> Protocol5 {
     let genesis = Genesis { version: 5, ..Genesis::for_test(0, rules(4, 1, 1), |_| String::new()) };
-    let mut old = FrozenLedger::genesis(&genesis).unwrap().inheritance();
+    let mut old = FrozenLedger::genesis(&genesis).unwrap().as_protocol_5().unwrap();
     for (validator, since_s) in old.roster.validators.iter_mut().zip([100, 100, 100, 200]) {
         validator.service.since_us = since_s * SECOND;
     }
@@ -27,7 +27,7 @@ fn left_open(changes: Vec<Change>, logged_s: u64) -> Inheritance {
 }
 
 fn inherit(changes: Vec<Change>, logged_s: u64) -> Ledger {
-    left_open(changes, logged_s).into()
+    Inheritance::from(left_open(changes, logged_s)).into()
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn one_that_could_bring_back_a_replaced_key_or_address_is_dropped() {
             let scheduled = Vec::from_iter(passed.map(motion).map(|it| (64u64, it.id(), it)));
             governance.scheduled =
                 postcard::from_bytes(&postcard::to_stdvec(&scheduled).unwrap()).unwrap();
-            Ledger::from(old).open_motions().count() == 1
+            Ledger::from(Inheritance::from(old)).open_motions().count() == 1
         };
         assert!(!is_kept(Some(newer), false) && !is_kept(None, true), "{stale:?}");
         assert!(is_kept(Some(keys(1, 1)), false), "{stale:?}");
@@ -84,7 +84,7 @@ fn so_is_one_that_would_expel_a_rescued_operator_or_retire_a_new_producer() {
             let scheduled = postcard::to_stdvec(&vec![(64u64, motion.id(), motion)]).unwrap();
             Arc::make_mut(&mut old.governance).scheduled =
                 postcard::from_bytes(&scheduled).unwrap();
-            Ledger::from(old).open_motions().count() == 1
+            Ledger::from(Inheritance::from(old)).open_motions().count() == 1
         };
         for at_s in [299, 300, 301] {
             assert_eq!(outlives_handover(&newer, at_s), at_s < 300, "{stale:?}");

@@ -33,7 +33,7 @@ fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Bequest {
     let (probe, logged_us) = (Log2::of(PROBE_NS.into()), UPGRADE_US - age_s * SECOND);
     let objection = evidence.last().filter(|last| last.finding.is_objection());
     old.open_blocks.push(old::OpenBlock {
-        block: block(0, 0),
+        block: postcard::from_bytes(&postcard::to_stdvec(&block(0, 0)).unwrap()).unwrap(),
         logged_us,
         is_backed: evidence.len() >= rules.backers.into(),
         dispute: objection.map(|it| old::Dispute {

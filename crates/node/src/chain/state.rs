@@ -113,6 +113,11 @@ impl State {
         &self.verdicts
     }
 
+    /// See [`Ledger::has_motion_outdated_by`].
+    pub fn may_keep_outdated_motions(&self) -> bool {
+        self.header.version < 6
+    }
+
     fn shares_term(&self, view: u64) -> bool {
         term_of(self.header.view) == term_of(view)
     }
@@ -144,7 +149,7 @@ impl State {
         if body.puts_off_changes {
             ledger.put_off_changes(self.header.height + 1);
         }
-        if body.drops_doubtful_motions && self.frozen.is_some() {
+        if body.drops_doubtful_motions && self.may_keep_outdated_motions() {
             ledger.drop_doubtful_motions();
         }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);

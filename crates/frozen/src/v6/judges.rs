@@ -1,0 +1,110 @@
+//! Who judges a block that is open at a handover (G6): always the keys of the present era.
+//!
+//! Only an era's own set is known to have at most `f` faulty. So the block goes to the new set whole,
+//! and keeps nothing of a leaver that could count against the right outcome. Every retired key is a
+//! leaver, since a thief may have had it.
+
+use super::{Band, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, closing};
+use crate::v5::sampling::Order;
+use crate::verdict::Span;
+use crate::verdict::refutes;
+use lattice_protocol::{Change, Reading, Rules, Signers, ValidatorId};
+use std::sync::Arc;
+
+impl OpenBlock {
+    /// Whether a report must have its verdict before its author leaves. Any other is inside the band,
+    /// and refutes a bad block's backers, so it does all that an honest judge's would.
+    pub(crate) fn binds_its_author(&self, rules: &Rules, report: Reading) -> bool {
+        let backed_us = || self.backed_estimate_us().max(rules.floor_us);
+        let is_deep = || refutes(Span::of(rules, report).lower_us, backed_us(), rules.slash_factor);
+        !report.is_guarded() || (self.band == Some(Band::Bad) && !is_deep())
+    }
+
+    /// Its class, band and backers stand, as do the votes of those who stay.
+    fn redraw(&mut self, rules: &Rules, order: Order, now_us: u64) {
+        self.has_grown |= order.seats.ids().any(|id| !self.has_say(id));
+        self.votes.resize(order.seats.id_space(), Vote::Silent);
+        self.reported.resize(order.seats.id_space(), false);
+        (self.order, self.polled_us, self.measured_us) = (order, None, None);
+        // R2 needs no more reports than `n`. A quorum of the new set still makes up the larger one.
+        let vacated = self.evidence.iter().filter(|report| !self.has_say(report.validator)).count();
+        let rules = Rules { validators: (self.order.seats.count() + vacated) as u16, ..*rules };
+        if let Phase::Disputed(dispute) = &mut self.phase {
+            let has_quorum = self.evidence.len() >= rules.quorum();
+            dispute.quorum_us = has_quorum.then(|| dispute.quorum_us.unwrap_or(now_us));
+        }
+        self.resized_rules = Some(rules.into());
+    }
+
+    /// The newcomers may be needed, and have yet to run it.
+    fn await_newcomers(&mut self, rules: &Rules, now_us: u64) {
+        self.answered_us = now_us;
+        if let Phase::Disputed(dispute) = &mut self.phase {
+            dispute.decided_us = None;
+            if dispute.quorum_us.is_some() {
+                // A whole window would also be one more for liars who look alive and never report.
+                dispute.deadline_us = dispute.deadline_us.max(now_us + PATIENCE_US);
+            } else {
+                dispute.due_us = closing::due_us(rules, self.logged_us, now_us);
+                dispute.deadline_us = now_us + rules.window_us;
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Gives every open block to the seats that have just come into force.
+    pub(crate) fn hand_over_blocks(&mut self, newcomers: &[ValidatorId]) {
+        let (seats, now_us) = (&self.seats.clone(), self.now_us);
+        for (nth, block) in self.open_references().iter().enumerate() {
+            let rules = &self.rules_for_present_seats(&self.blocks[block]);
+            if self.blocks[block].order.seats != *seats {
+                let order = self.orders.draw(seats, nth, self.roster.caught(seats));
+                self.blocks.get_mut(block).redraw(rules, order, now_us);
+            }
+            if newcomers.iter().any(|&id| !self.blocks[block].is_done_with(id)) {
+                self.blocks.get_mut(block).await_newcomers(rules, now_us);
+            }
+        }
+    }
+
+    /// The margin that was beyond a smaller set's liars may not be beyond this one's.
+    fn rules_for_present_seats(&self, open: &OpenBlock) -> Rules {
+        let own = self.rules_of(open);
+        let needed = (self.rules.backers + self.rules.checkers).saturating_sub(own.backers);
+        Rules { checkers: own.checkers.max(needed), ..*own }
+    }
+
+    /// A seat whose keys these changes retire, and which a report on an open block binds.
+    pub(crate) fn bound_leaver<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a Change>,
+    ) -> Option<ValidatorId> {
+        let leavers = Signers::from_iter(changes.filter_map(Change::retires_keys));
+        self.blocks.iter().find_map(|open| {
+            let binds = |id| {
+                open.report_by(id)
+                    .is_some_and(|it| open.binds_its_author(self.rules_of(open), it.reading()))
+            };
+            leavers.iter().find(|&id| binds(id) || open.held.contains_key(&id))
+        })
+    }
+
+    /// A height early, since voters go by its parent to tell whether a height must end the era. From now
+    /// on the leavers can make no such reports on new blocks, so they cannot draw the wait out. Blocks
+    /// that are open already may need them for a quorum.
+    pub(crate) fn detain_leavers(&mut self, height: u64) {
+        let due = self.governance.scheduled.iter().filter(|passed| passed.height == height + 1);
+        let changes = due.flat_map(|passed| &passed.motion.changes);
+        if changes.clone().any(|change| change.retires_keys().is_some()) {
+            let (is_bound, now_us) = (self.bound_leaver(changes).is_some(), self.now_us);
+            let governance = Arc::make_mut(&mut self.governance);
+            if is_bound {
+                governance.wait_for_leavers();
+                governance.leavers_refused_from_us.get_or_insert(now_us);
+            } else {
+                governance.leavers_refused_from_us = Some(0);
+            }
+        }
+    }
+}

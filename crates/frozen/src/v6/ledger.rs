@@ -1,0 +1,455 @@
+//! The state, and the order in which a height changes it.
+
+use super::{
+    AlarmKind, Awaited, BenchCause, Class, DUE_AGE_US, Dispute, Effects, OpenBlock, Phase,
+    SURE_PLACES, Vote,
+    admission::{Action, Admission},
+    alarms::Alarms,
+    blocks::Blocks,
+    class,
+    closing::{Closing, Progress},
+    governance::Governance,
+    legacy::Legacy,
+    length::agreed_length,
+    near_limit_us,
+    offences::Offences,
+    orders::Orders,
+    ratios::Ratios,
+    retelling::note_class,
+    roster::Roster,
+    sanctions::sanctions,
+    shard::close_lapsed_slots,
+};
+use crate::statements::{Block, Entry};
+use crate::v3::Chance;
+use crate::verdict::Claim;
+use crate::verdict::Judgement;
+use crate::verdict::judge;
+use lattice_protocol::{
+    Alarm, BlockReading, BlockRef, Decision, Evidence, Extension, Finding, Note, Penalty, Reason,
+    Report, Rules, Seats, Side, ValidatorId, Verdict,
+};
+use lattice_rules::Log2;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A doubted shard's blocks need this much more to be backed.
+const DOUBTED_MARGIN: u16 = 3;
+
+/// Cheap to clone: the large parts are shared until written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub rules: Rules,
+    pub seats: Seats,
+    pub now_us: u64,
+    /// How far the last two heights moved it.
+    pub steps_us: [u64; 2],
+    pub verdict_count: u64,
+    pub dispute_count: u64,
+    pub orders: Orders,
+    pub blocks: Blocks,
+    pub roster: Roster,
+    pub ratios: Ratios,
+    pub offences: Arc<Offences>,
+    pub alarms: Arc<Alarms>,
+    pub governance: Arc<Governance>,
+    pub legacy: Legacy,
+}
+
+/// How a block ends.
+#[derive(Default)]
+struct Outcome {
+    rejection: Option<Reason>,
+    penalties: Vec<Penalty>,
+    alarm: Option<Alarm>,
+    /// By which a dispute's parties were benched.
+    class: Option<Class>,
+}
+
+/// Entries take turns, so that the order in which a leader packs them does not matter.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Turn {
+    Block,
+    Other,
+    Approval,
+    /// Or any other report that is not `valid`.
+    Objection,
+}
+
+impl Turn {
+    fn of(entry: &Entry) -> Self {
+        match entry {
+            Entry::Block(_) => Self::Block,
+            Entry::Report(it) if it.message.reading.finding == Finding::Valid => Self::Approval,
+            Entry::Report(_) => Self::Objection,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Ledger {
+    /// `rules` must have passed [`Rules::validate`].
+    pub(crate) fn new(rules: &Rules) -> Self {
+        let seats = Seats::full(rules.validators);
+        Self {
+            rules: rules.clone(),
+            seats: seats.clone(),
+            now_us: 0,
+            steps_us: [0; 2],
+            verdict_count: 0,
+            dispute_count: 0,
+            orders: Orders::default(),
+            blocks: Blocks::new(rules),
+            roster: Roster::new(&seats),
+            ratios: Ratios::new(&seats),
+            offences: Arc::default(),
+            alarms: Arc::default(),
+            governance: Arc::default(),
+            legacy: Legacy::default(),
+        }
+    }
+
+    /// For a new ledger: fixes the reference for good, if the genesis gives one.
+    pub(crate) fn with_reference(mut self, probe_ns: Option<u32>) -> Self {
+        self.ratios.pin(probe_ns);
+        self
+    }
+
+    /// For a new ledger: the stakes that the genesis lists, if it lists any.
+    pub(crate) fn with_stakes(mut self, stakes: &[u64]) -> Self {
+        self.roster.validators.iter_mut().zip(stakes).for_each(|(it, &stake)| it.stake = stake);
+        self
+    }
+
+    /// Applies one height at log time `now_us`. The entries' signatures have been checked, but
+    /// anything else about them, or about the leader's list of the `skipped`, may be hostile.
+    pub(crate) fn apply(
+        &mut self,
+        now_us: u64,
+        chance: Chance,
+        entries: &[Entry],
+        skipped: &[ValidatorId],
+    ) -> Effects {
+        self.steps_us = [self.steps_us[1], now_us.saturating_sub(self.now_us)];
+        self.now_us = self.now_us.max(now_us);
+        self.orders.begin_height(&self.seats, chance, skipped);
+        let mut effects = Effects::default();
+        // Fewer validators or more backers leave it less room.
+        if self.handover().is_some() {
+            self.trim_bench(self.roster.bench_room(&self.rules), &mut effects);
+        }
+        for turn in [Turn::Block, Turn::Other, Turn::Approval, Turn::Objection] {
+            self.take(turn, entries, &mut effects);
+        }
+        self.open_references().iter().for_each(|block| self.settle(block, &mut effects));
+        self.move_deadlines();
+        self.open_references().iter().for_each(|block| self.advance(block, &mut effects));
+        self.advance_reference(&mut effects);
+        close_lapsed_slots(&mut self.blocks.shards, self.now_us);
+        self.roster.end_bench_terms(self.now_us);
+        if self.is_overloaded() {
+            self.raise(AlarmKind::Overloaded, None, &mut effects);
+        }
+        effects
+    }
+
+    pub(crate) fn open_references(&self) -> Vec<BlockRef> {
+        self.blocks.iter().map(|open| open.reference).collect()
+    }
+
+    fn take(&mut self, turn: Turn, entries: &[Entry], effects: &mut Effects) {
+        let open_before = self.blocks.open.len();
+        for entry in entries.iter().filter(|it| Turn::of(it) == turn) {
+            let action = self.admission(entry).admit(entry);
+            self.perform(action, self.blocks.open.len() - open_before, effects);
+        }
+    }
+
+    fn perform(&mut self, action: Action, logged: usize, effects: &mut Effects) {
+        match action {
+            Action::Open(block) => {
+                let open = self.open(*block, logged);
+                self.ask_for_arrears(&open);
+                self.blocks.insert(open);
+            }
+            Action::Count(report, role) => {
+                self.hear_report(&report.message, effects);
+                self.count(report.message.block, Evidence::new(report, role), effects)
+            }
+            Action::Hold(objection) => {
+                self.hear_report(&objection.message, effects);
+                let open = self.blocks.get_mut(&objection.message.block);
+                open.held.insert(objection.message.validator, *objection);
+            }
+            Action::Hear(report) => self.hear_report(report, effects),
+            Action::Read(read) => self.read(*read, effects),
+            Action::ReadLate(read) => self.note_late_reading(read),
+            Action::Pass(pass) => {
+                self.roster.hear(pass.validator, self.now_us);
+                self.blocks.get_mut(&pass.block).note_pass(pass, self.now_us);
+            }
+            Action::Greet(hello) => {
+                self.note_answer_to_roll_call(hello);
+                self.roster.hear(hello.validator, self.now_us);
+                self.ratios.note_probe(hello.validator, hello.probe_ns, self.now_us);
+            }
+            Action::CountLanes(lanes) => self.roster.count_lanes(lanes, self.now_us),
+            Action::Keep(offence) => Arc::make_mut(&mut self.offences).keep(*offence),
+            Action::Ignore => {}
+        }
+    }
+
+    /// The `nth` block of this height, from 0.
+    pub(crate) fn open(&self, block: Block, nth: usize) -> OpenBlock {
+        let order = self.orders.draw(&self.seats, nth, self.roster.caught(&self.seats));
+        let is_doubted = self.blocks.producers[usize::from(block.shard)].is_doubted();
+        let margin = self.rules.backers + if is_doubted { DOUBTED_MARGIN } else { 0 };
+        let reference_probe = self.ratios.reference();
+        OpenBlock { reference_probe, ..OpenBlock::new(block, order, margin, self.now_us) }
+    }
+
+    /// N1: a validator's first reading of a block is its vote.
+    fn read(&mut self, read: BlockReading, effects: &mut Effects) {
+        let (rules, now_us) = (&self.rules_for(&read.block).clone(), self.now_us);
+        self.roster.hear(read.validator, now_us);
+        self.ratios.note_reading(rules, &self.blocks[&read.block], &read, now_us);
+        self.blocks.get_mut(&read.block).note_reading(rules, &read, now_us);
+        effects.read.push(read);
+    }
+
+    /// A plain report stands for a reading too. A guarded one may have a corrected ratio.
+    fn hear_report(&mut self, report: &Report, effects: &mut Effects) {
+        let Report { validator, block, reading } = *report;
+        self.roster.hear(validator, self.now_us);
+        match self.blocks[&block].vote(validator).is_reading() {
+            true => {}
+            false if reading.is_guarded() => {
+                self.ratios.note_probe(validator, reading.unmarked().probe_ns, self.now_us)
+            }
+            false => self.read(BlockReading { validator, block, reading }, effects),
+        }
+    }
+
+    /// D2. Lanes take disputes in order. So one that waits behind others has yet to have its window,
+    /// and a quorum's reports on those show that it will have them too.
+    fn move_deadlines(&mut self) {
+        let mut disputes: Vec<_> = self.disputes().map(|(it, d)| (it.reference, d)).collect();
+        disputes.sort_by_key(|(_, dispute)| dispute.number);
+        let mut older = Progress::default();
+        for (block, dispute) in disputes {
+            let open = &self.blocks[&block];
+            let closing = self.closing(open);
+            let moved = closing.with_deadline(open, dispute, &older);
+            closing.note_progress(open, &moved, &mut older);
+            if moved != dispute {
+                self.blocks.get_mut(&block).phase = Phase::Disputed(moved);
+            }
+        }
+    }
+
+    /// G6: votes are those of one set, or the liars of two could add up to over a third. Counted
+    /// reports stay.
+    pub(crate) fn drop_votes(&mut self, validator: ValidatorId) {
+        for block in self.open_references() {
+            let open = &self.blocks[&block];
+            if open.vote(validator).is_cast() {
+                self.blocks.get_mut(&block).drop_vote(validator);
+            }
+        }
+    }
+
+    fn advance(&mut self, block: &BlockRef, effects: &mut Effects) {
+        let open = &self.blocks[block];
+        let rules = self.rules_of(open);
+        let outcome = match open.dispute().copied() {
+            Some(dispute) => self.advance_dispute(block, dispute, effects),
+            None if open.class == Some(Class::Short) => Some(Outcome::default()),
+            None => class::rejection(rules, open, self.objection_due_us(open), self.now_us).map(
+                |reason| Outcome {
+                    rejection: Some(reason),
+                    alarm: (reason == Reason::Unchecked).then_some(Alarm::Unchecked),
+                    ..Outcome::default()
+                },
+            ),
+        };
+        if let Some(outcome) = outcome {
+            self.record(block, outcome, effects);
+        }
+    }
+
+    fn advance_dispute(
+        &mut self,
+        block: &BlockRef,
+        dispute: Dispute,
+        effects: &mut Effects,
+    ) -> Option<Outcome> {
+        let open = &self.blocks[block];
+        let (rules, awaited) = (self.rules_of(open), self.awaited(open));
+        if dispute.quorum_us.is_none() && class::is_unavailable(rules, open) {
+            // Its parties may be the only honest validators that got the data, unless more than can
+            // lie have run it and contradict them.
+            let bears_out = |class, vote: Vote| match class {
+                Class::Short => vote.is_for(),
+                Class::Bad => vote.is_against() && vote != Vote::Unable,
+            };
+            let class = open
+                .class
+                .filter(|&it| open.count_votes(|vote| bears_out(it, vote)) > rules.faulty());
+            let judged = self.judge(block, class, effects);
+            return Some(Outcome { rejection: Some(Reason::Unavailable), ..judged });
+        }
+        match awaited {
+            // Only a bad class bears the opener out, who could otherwise force rejections at will.
+            None => return Some(self.judge(block, open.class.or(Some(Class::Short)), effects)),
+            Some(Awaited::Stragglers) if dispute.decided_us.is_none() => {
+                let dispute = Dispute { decided_us: Some(self.now_us), ..dispute };
+                self.blocks.get_mut(block).phase = Phase::Disputed(dispute);
+            }
+            Some(_) => {}
+        }
+        None
+    }
+
+    /// R1 to R5, V1 and V2. The parties who were wrong about its `class` are benched.
+    fn judge(&mut self, block: &BlockRef, class: Option<Class>, effects: &mut Effects) -> Outcome {
+        let rules = &self.rules_for(block).clone();
+        self.name_backers_inside_band(block);
+        let open = &self.blocks[block];
+        let opener = open.dispute().and_then(|dispute| dispute.opener);
+        let claims: Vec<Claim> = open.evidence.iter().map(Claim::from).collect();
+        let Judgement { decision, alarm, bounds, .. } = judge(rules, claims.iter().copied());
+        let (mut penalties, bench_room) = (Vec::new(), self.roster.bench_room(&self.rules));
+        let may_be_honest = self.predates_bands(open);
+        for mut sanction in sanctions(rules, class, &claims, bounds, opener) {
+            let validator = sanction.validator;
+            if let Some(side) = sanction.slash {
+                let percent = match side {
+                    Side::TooLow => rules.low_penalty_percent,
+                    Side::TooHigh => rules.high_penalty_percent,
+                };
+                let lost = self.legacy.slash_leaver(validator, block, percent);
+                let lost = lost.unwrap_or_else(|| self.roster.slash(validator, percent));
+                penalties.push(Penalty { validator, side, lost });
+            } else if may_be_honest {
+                // That stops a liar's next dispute, and takes nothing from a lane.
+                sanction.cause = BenchCause::Unconfirmed;
+            }
+            if self.seats.contains(validator) && !self.legacy.has_left(validator, block) {
+                self.roster.bench(&sanction, self.now_us);
+            }
+        }
+        self.trim_bench(bench_room, effects);
+        let rejection = (decision == Decision::Reject).then_some(Reason::Disputed);
+        Outcome { rejection, penalties, alarm, class }
+    }
+
+    fn trim_bench(&mut self, room: usize, effects: &mut Effects) {
+        if self.roster.trim_bench(&self.rules, room) {
+            self.raise(AlarmKind::BenchFull, None, effects);
+        }
+    }
+
+    fn record(&mut self, block: &BlockRef, outcome: Outcome, effects: &mut Effects) {
+        let Outcome { rejection, penalties, alarm, class } = outcome;
+        let open = self.blocks.remove(block);
+        self.note_service(&open, rejection.is_none());
+        match rejection {
+            None => {
+                self.learn_from(&open);
+                self.blocks.renew_those_behind(&open, self.now_us);
+            }
+            Some(reason) => self.blame_producer(block.shard, reason, effects),
+        }
+        if let Some(alarm) = alarm {
+            let alarms = Arc::make_mut(&mut self.alarms);
+            effects.alarms.push(alarms.name_block(alarm, *block, self.now_us));
+        }
+        let disputed_us = open.dispute().map(|dispute| dispute.opened_us);
+        let mut verdict = Verdict {
+            sequence: self.verdict_count,
+            shard: block.shard,
+            slot: block.slot,
+            digest: block.digest,
+            decision: if rejection.is_some() { Decision::Reject } else { Decision::Accept },
+            reason: rejection,
+            slashed: penalties.iter().map(|penalty| penalty.validator).collect(),
+            penalties: Some(penalties),
+            alarm,
+            disputed: disputed_us.is_some(),
+            logged_us: open.logged_us,
+            disputed_us,
+            closed_us: self.now_us,
+            reports: disputed_us.map_or_else(Vec::new, |_| open.evidence.clone()),
+            extension: match open.has_grown && disputed_us.is_some() {
+                true => Extension::default().and(Note::Grown),
+                false => Extension::default(),
+            },
+        };
+        note_class(self.rules_of(&open), &mut verdict, class);
+        effects.verdicts.push(verdict);
+        self.verdict_count += 1;
+    }
+
+    /// A block that liars have backed at over the near limit opens no dispute, and costs the lanes
+    /// as much as several good ones. So it too puts its shard in doubt.
+    fn learn_from(&mut self, open: &OpenBlock) {
+        let rules = &self.rules_of(open).clone();
+        let length = agreed_length(rules, &self.ratios, open);
+        if let Some(length) = length {
+            self.ratios.learn_trims(rules, open, length);
+        }
+        let was_good = length <= Some(Log2::of(near_limit_us(rules)));
+        self.blocks.producers[usize::from(open.block.shard)].note_verdict(was_good);
+    }
+
+    fn blame_producer(&mut self, shard: u16, reason: Reason, effects: &mut Effects) {
+        self.blocks.producers[usize::from(shard)].note_verdict(false);
+        if matches!(reason, Reason::Refused | Reason::Unavailable) {
+            let held_us = self.place_held_us();
+            self.blocks.producers[usize::from(shard)].hold_place(self.now_us, held_us);
+            self.raise(AlarmKind::BadProducer, Some(shard), effects);
+        }
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.blocks.iter().any(|open| self.now_us > open.logged_us + DUE_AGE_US)
+            || self.full_shard().is_some()
+    }
+
+    /// Takes a leader's word that blocks wait for room, unless every shard has a sure place left.
+    pub(crate) fn note_crowding(&mut self, effects: &mut Effects) {
+        if (0..self.rules.shards).any(|shard| self.used_places(shard) >= SURE_PLACES) {
+            self.raise(AlarmKind::Overloaded, None, effects);
+        }
+    }
+
+    fn raise(&mut self, kind: AlarmKind, shard: Option<u16>, effects: &mut Effects) {
+        effects.alarms.extend(Arc::make_mut(&mut self.alarms).raise(kind, shard, self.now_us));
+    }
+
+    fn advance_reference(&mut self, effects: &mut Effects) {
+        if self.ratios.reference().is_some() {
+            if self.ratios.review_reference(&self.rules, self.now_us) {
+                self.raise(AlarmKind::ReferenceAdrift, None, effects);
+            }
+        } else if self.ratios.try_to_start(&self.rules, self.now_us) {
+            for block in self.open_references() {
+                self.blocks.get_mut(&block).reference_probe = self.ratios.reference();
+            }
+        }
+    }
+
+    pub(crate) fn closing<'a>(&'a self, open: &'a OpenBlock) -> Closing<'a> {
+        let is_alone = self.blocks.disputes().nth(1).is_none();
+        // One long step is an outage or a failed term, and says nothing of the next.
+        let step_us = self.steps_us[0].min(self.steps_us[1]);
+        let Self { roster, now_us, .. } = self;
+        Closing { rules: self.rules_of(open), roster, now_us: *now_us, step_us, is_alone }
+    }
+
+    pub(crate) fn admission(&self, entry: &Entry) -> Admission<'_> {
+        let rules = entry.subject().map_or(&self.rules, |block| self.rules_for(&block));
+        let Self { seats, blocks, roster, offences, governance, now_us, .. } = self;
+        Admission { rules, seats, blocks, roster, offences, governance, now_us: *now_us }
+    }
+}
