@@ -3,7 +3,7 @@
 use anyhow::{Context, anyhow};
 use lattice_protocol::{Digest, text};
 use rustix::{
-    fs::{XattrFlags, fsetxattr, getxattr},
+    fs::{XattrFlags, fremovexattr, fsetxattr, getxattr},
     io::Errno,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -16,6 +16,7 @@ use std::{
 use tempfile::NamedTempFile;
 
 pub const STANDARD_INPUT: &str = "-";
+const ACL: &str = "system.posix_acl_access";
 
 pub fn name(path: &Path) -> String {
     if path == STANDARD_INPUT { "standard input".into() } else { path.display().to_string() }
@@ -116,6 +117,9 @@ fn draft_json(
     let open = |draft: &Path| File::options().write(true).create_new(true).mode(mode).open(draft);
     let mut draft =
         tempfile::Builder::new().prefix(&draft_prefix(path)).make_in(folder_of(path), open)?;
+    if model.is_some() || mode & 0o077 == 0 {
+        disinherit(draft.as_file())?;
+    }
     if let Some(model) = model {
         copy_rights(model, draft.as_file())?;
     }
@@ -138,8 +142,16 @@ fn remove_drafts(path: &Path) {
     drafts.for_each(|draft| _ = fs::remove_file(draft.path()));
 }
 
+/// A new file has its folder's default ACL. A private mode only masks those entries, and any right
+/// that the group is given later turns them on.
+fn disinherit(file: &File) -> io::Result<()> {
+    match fremovexattr(file, ACL) {
+        Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        Err(other) => Err(other.into()),
+    }
+}
+
 fn copy_rights(model: &Path, file: &File) -> io::Result<()> {
-    const ACL: &str = "system.posix_acl_access";
     const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
     let rights = model.metadata()?;
     // Only root can give a file to any group, and a group without rights does not matter.
@@ -162,4 +174,26 @@ fn what_an_interrupted_run_has_drafted_goes_with_the_next() {
         [&key, &other].map(|it| draft_json(None, it, 0o600, &"secret").unwrap().keep().unwrap().1);
     create_json(&key, 0o600, &"secret").unwrap();
     assert_eq!(left.map(|draft| draft.exists()), [false, true]);
+}
+
+#[test]
+fn neither_a_private_file_nor_a_models_copy_inherits_a_reader_from_its_folder() {
+    use std::os::unix::fs::PermissionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    let [lent, copy, private] = ["lent", "copy", "private"].map(|name| folder.path().join(name));
+    fs::write(&lent, "").unwrap();
+    fs::set_permissions(&lent, PermissionsExt::from_mode(0o640)).unwrap();
+    // What `setfacl -d -m u:ID:r` leaves: a version, and then each entry's tag, rights and id.
+    let (id, none) = (rustix::process::geteuid().as_raw(), u32::MAX);
+    let words = [2, 0x7_0001, none, 0x4_0002, id, 0x4, none, 0x4_0010, none, 0x20, none];
+    let (name, acl) = ("system.posix_acl_default", words.map(u32::to_le_bytes).concat());
+    rustix::fs::setxattr(folder.path(), name, &acl, XattrFlags::empty()).unwrap();
+
+    create_json_for(Some(&lent), &copy, 0o600, &"secret").unwrap();
+    create_json(&private, 0o600, &"secret").unwrap();
+    replace_json(&lent, &"news").unwrap();
+    for (file, mode) in [(copy, 0o640), (private, 0o600), (lent, 0o640)] {
+        assert_eq!(getxattr(&file, ACL, &mut [0; 44]), Err(Errno::NODATA), "{file:?}");
+        assert_eq!(file.metadata().unwrap().mode() & 0o777, mode, "{file:?}");
+    }
 }
