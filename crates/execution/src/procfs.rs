@@ -1,10 +1,6 @@
 //! What the kernel tells of a process.
 
-use crate::yielding::Turns;
-use std::{
-    fs, io,
-    time::{Duration, Instant},
-};
+use std::{fs, io, time::Duration};
 
 /// Fields 3 and up of proc_pid_stat(5). The name before them may hold anything.
 fn stat_fields(folder: &str) -> Option<Vec<String>> {
@@ -24,7 +20,7 @@ pub fn is_stopped(pid: u32) -> bool {
     stat_fields(&format!("/proc/{pid}")).is_some_and(|fields| ["T", "t"].contains(&&*fields[0]))
 }
 
-pub fn threads(pid: u32) -> io::Result<impl Iterator<Item = i32>> {
+fn threads(pid: u32) -> io::Result<impl Iterator<Item = i32>> {
     let folders = fs::read_dir(format!("/proc/{pid}/task"))?.flatten();
     Ok(folders.filter_map(|folder| folder.file_name().to_str()?.parse().ok()))
 }
@@ -41,14 +37,6 @@ pub fn runnable_threads(pid: u32) -> io::Result<usize> {
 /// As on a socket, a lock or a timer. A wait for the disk is another state, and so is a stop.
 pub fn is_asleep(pid: u32, thread: i32) -> bool {
     has_state(pid, thread, "S")
-}
-
-pub(crate) fn turns(pid: u32, thread: i32) -> Option<Turns> {
-    let read = |file| fs::read_to_string(format!("/proc/{pid}/task/{thread}/{file}")).ok();
-    let cpu = Duration::from_nanos(read("schedstat")?.split(' ').next()?.parse().ok()?);
-    let status = read("status")?;
-    let lost = status.lines().find_map(|line| line.strip_prefix("nonvoluntary_ctxt_switches:"))?;
-    Some(Turns { at: Instant::now(), cpu, lost: lost.trim().parse().ok()? })
 }
 
 /// The writable memory, which `RLIMIT_DATA` bounds: field 6 of proc_pid_statm(5).

@@ -43,8 +43,7 @@ pub fn spawn<E: Executor>(
     share: CpuShare,
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
-    let meters = (0..lanes.get()).map(|_| Stopwatch::new(executor(), share).watching_sleep());
-    let mut meters = meters.collect::<io::Result<Vec<_>>>()?;
+    let mut meters = Vec::from_iter((0..lanes.get()).map(|_| Stopwatch::new(executor(), share)));
     let prepare = |place| {
         let (meter, rules) = (meters.pop().expect("each lane has one"), rules.clone());
         move || Lane::at(place, meter, rules)

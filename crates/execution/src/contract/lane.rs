@@ -33,7 +33,8 @@ fn run(lane: &mut impl Meter, block: &Block, limit: Duration) -> Result<Slice, B
     loop {
         let slice =
             lane.run(&mut run, SLICE_US).map_err(|error| explain(lane, "advance", error))?;
-        spent += Duration::from_micros(slice.time_us + slice.asleep_us);
+        let lost_us: u64 = lane.take_losses().iter().map(|loss| loss.time_us).sum();
+        spent += Duration::from_micros(slice.time_us + lost_us);
         if slice.result.is_some() || spent > limit {
             return Ok(slice);
         }

@@ -25,8 +25,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How often the call that is under way is looked at.
-const LOOK: Duration = Duration::from_millis(100);
 /// What a worker's main thread usually has.
 const STACK_BYTES: usize = 8 << 20;
 /// After a crash, every shard's blocks wait for the lane's new worker, and they have a minute.
@@ -93,11 +91,7 @@ pub fn check_contract<E: Executor>(
 ) -> io::Result<Vec<Checked>> {
     let began = Instant::now();
     match worker.map(Isolated::start) {
-        None => watch_checks(
-            Stopwatch::new(executor(), CpuShare::FULL).watching_sleep()?,
-            executor,
-            block,
-        ),
+        None => watch_checks(Stopwatch::new(executor(), CpuShare::FULL), executor, block),
         Some(Ok(lane)) => {
             let start = Checked::new(Check::Start, check_start(began.elapsed()));
             Ok([vec![start], watch_checks(lane, executor, block)?].concat())
@@ -130,7 +124,7 @@ fn watch_checks<E: Executor>(
     block: Option<Block>,
 ) -> io::Result<Vec<Checked>> {
     lane.limit_calls(calls::HANG.as_micros() as u64);
-    let (calls, executors) = (Arc::new(Calls::start()?), [executor(), executor()]);
+    let (calls, executors) = (Arc::new(Calls::new()), [executor(), executor()]);
     let ((sender, checks), watched) = (mpsc::channel(), calls.clone());
     thread::Builder::new().name("executor".into()).stack_size(STACK_BYTES).spawn(move || {
         let tell = |check, outcome| _ = sender.send(Checked::new(check, outcome));
@@ -140,11 +134,11 @@ fn watch_checks<E: Executor>(
     })?;
     let mut all = Vec::new();
     loop {
-        match checks.recv_timeout(LOOK) {
+        match checks.recv_timeout(calls::LOOK) {
             Ok(checked) => all.push(checked),
             Err(RecvTimeoutError::Disconnected) => return Ok(all),
             Err(RecvTimeoutError::Timeout) => {
-                if let Some(hang) = watched.hang() {
+                if let Some(hang) = watched.look() {
                     all.push(hang);
                     return Ok(all);
                 }

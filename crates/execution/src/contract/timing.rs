@@ -17,7 +17,7 @@ use std::time::Duration;
 /// Sleep is only sampled, and noise must have a chance to spare one run.
 const LEAST_TIME: Duration = Duration::from_millis(600);
 const FEWEST_RUNS: usize = 3;
-/// A lane passes at a half. The work that sleep hides at a third makes a 4.5 s block read as 3 s.
+/// Sleep holds the lane, and counts for no block.
 const MOST_ASLEEP: f64 = 1.0 / 3.0;
 /// Noise leaves more than this of the calmest run.
 const LEAST_COUNTED: f64 = 0.7;
@@ -36,7 +36,7 @@ pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome 
             format!(
                 "its calls slept for {asleep:.0?} and computed for {computing:.0?}, and only the latter counts"
             ),
-            "Do a block's work in the calls themselves, and not in another process. Leave waiting for data to a `DataSource`.",
+            "Do a block's work in the calls themselves. Leave waiting for data to a `DataSource`.",
         );
     }
     let calmest = runs.into_iter().min_by_key(|&(counted, taken)| taken.saturating_sub(counted));

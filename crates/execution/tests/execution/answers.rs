@@ -206,20 +206,3 @@ fn a_lane_that_keeps_being_outvoted_shows_whether_results_or_times_are_the_cause
         assert_eq!(faults, [Some(fault), None]);
     }
 }
-
-#[test]
-fn a_run_that_mostly_sleeps_is_tried_once_more_and_then_passed_on() {
-    for (units, sleeps_us, is_timed) in [
-        (4000, vec![8 * SECOND; 2], false),
-        (4000, vec![8 * SECOND], true),
-        (4000, vec![150_000; 2], true),
-        (900_000, vec![190_000; 9], true),
-    ] {
-        let (mut bench, duty) = (Bench::with(&[]), duty(Check, 0, units));
-        bench.script().sleeps_us = sleeps_us;
-        match is_timed {
-            true => assert!(matches!(bench.answer(duty).1, Output::Reading(..))),
-            false => assert_gives_up(&mut bench, duty, Fault::Asleep),
-        }
-    }
-}
