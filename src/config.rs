@@ -1,7 +1,7 @@
 //! A node's local settings: from flags, then a TOML file, then defaults.
 
 use crate::{files, genesis};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use lattice_process::{Level, LogFormat};
 use lattice_protocol::LaneCount;
@@ -55,8 +55,8 @@ struct Choices {
     /// Propose and approve whatever makes the validators, stakes and shards match this JSON file
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
-    /// Run this program, of the previous release, until the network switches to this one
-    #[arg(long, value_name = "FILE")]
+    /// Known only to be refused with the step that replaces it.
+    #[arg(long, hide = true)]
     previous: Option<PathBuf>,
     /// Take the data folder for this validator's, although nothing in it shows that
     #[arg(long)]
@@ -90,7 +90,6 @@ pub struct Config {
     pub lanes: LaneCount,
     pub join: bool,
     pub roster: Option<PathBuf>,
-    pub previous: Option<PathBuf>,
     pub adopt: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
@@ -103,6 +102,12 @@ impl Config {
         let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
         let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
         let file = file.transpose()?.unwrap_or_default();
+        ensure!(
+            flags.previous.or(file.previous).is_none(),
+            "--previous is gone, since two releases no longer share a log. Remove it, and `previous` \
+             from the settings file. To upgrade from 0.6.0 or earlier, all operators agree on a time \
+             to stop the node, replace the program and start it on the same files"
+        );
         let at_home =
             |path: Option<PathBuf>, default: &str| home.join(path.unwrap_or(default.into()));
         let key = flags.key.or(file.key.map(|key| home.join(key)));
@@ -116,8 +121,6 @@ impl Config {
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             join: flags.join || file.join,
             roster: flags.roster.or(file.roster.map(|at| home.join(at))),
-            // With a folder in front, a bare name is not looked for in $PATH.
-            previous: flags.previous.or(file.previous.map(|at| Path::new(".").join(home).join(at))),
             adopt: flags.adopt || file.adopt,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
@@ -140,9 +143,7 @@ impl Config {
             ("log_level", self.log_level.as_str().to_ascii_lowercase()),
         ];
         let roster = self.roster.as_deref().map(absolute).transpose()?.map(|at| ("roster", at));
-        let previous = self.previous.as_deref().map(absolute).transpose()?;
-        let settings =
-            settings.into_iter().chain(roster).chain(previous.map(|at| ("previous", at)));
+        let settings = settings.into_iter().chain(roster);
         let switches = [("join", self.join), ("adopt", self.adopt)].into_iter().filter(|it| it.1);
         let settings = settings.map(|(key, value)| (key.into(), value.into()));
         let settings = settings.chain(switches.map(|(key, value)| (key.into(), value.into())));

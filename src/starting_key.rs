@@ -3,17 +3,15 @@
 //! A retired key may be a past tenure's, beside the key of an operator who returns. Or it may hold the
 //! seat again, since its rotation was given up. Only the peers' handovers tell the two apart.
 
-use crate::upgrade::roll_call::{ANSWERED_WITHIN, Asking, RollCall};
-use lattice_node::Stance;
 use lattice_protocol::{Committee, Secret};
-use lattice_store::{DataFile, Disk, Known, NO_SEAT};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use lattice_store::{DataFile, Disk, Known};
+use std::{sync::Arc, time::Duration};
 
 /// Peers that are up give the next handovers within a few seconds.
 const HANDOVERS_AWAITED_FOR: Duration = Duration::from_secs(15);
 
 /// Returns one of `spares` once it holds a seat, and no more handovers come. Peers that are silent send
-/// none either, so [`is_latest_era`] must follow.
+/// none either, so [`lattice_node::is_latest_era`] must follow.
 pub async fn seated_spare(
     spares: &[Secret],
     genesis: &Arc<Committee>,
@@ -34,18 +32,4 @@ pub async fn seated_spare(
             return spare.clone();
         }
     }
-}
-
-/// Whether over a third of the seats answer in the last era that the `folder` knows.
-pub async fn is_latest_era(
-    listen: SocketAddr,
-    genesis: &Arc<Committee>,
-    folder: &dyn Disk,
-) -> anyhow::Result<bool> {
-    let mut call = RollCall::at(listen, genesis, folder)?;
-    while call.lasted < ANSWERED_WITHIN {
-        call.round((NO_SEAT, Stance::Upgraded), Asking::Quietly).await?;
-    }
-    let agreeing = call.count(|stance, era| stance == Stance::Upgraded && era == call.own_era);
-    Ok(call.committee().era() == call.own_era && agreeing > call.committee().seats().faulty())
 }

@@ -2,12 +2,8 @@ use crate::{
     exit,
     output::Output,
     remote::{Remote, repeat},
-    upgrade::{
-        readiness::{Readiness, Switch},
-        signal::absent_seats,
-    },
 };
-use lattice_api::client::{Client, ClientError};
+use lattice_api::client::ClientError;
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
 use lattice_node::Wait;
 use lattice_testnet::scenario::parse_period;
@@ -39,9 +35,6 @@ struct Overview {
     status: Status,
     /// This validator as the final ledger has it. Unknown while the node is catching up or frozen.
     standing: Option<ValidatorEntry>,
-    /// Left out unless validators have said that they are ready to switch releases.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    switch: Option<Switch>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -72,10 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             return Ok(Overview::new(status, None));
         }
         match client.validator(status.validator).await {
-            Ok(detail) => {
-                let switch = switch_of(client, &status).await;
-                Ok(Overview { switch, ..Overview::new(status, Some(detail.entry)) })
-            }
+            Ok(detail) => Ok(Overview::new(status, Some(detail.entry))),
             // Its disk may have begun to hang too lately for the first status to show it.
             Err(error) => match client.status().await {
                 Ok(later) if !has_standing(&later) => Ok(Overview::new(later, None)),
@@ -87,20 +77,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(exit::answer(overview.status.warnings.is_empty()))
 }
 
-async fn switch_of(client: &Client, status: &Status) -> Option<Switch> {
-    let (version, page) = (&status.version, &client.motions().await.ok()?);
-    let with = |absent: &_| Readiness { version, page, absent }.switch(status.validator);
-    // Most of the time there is none, and the list of validators is a large answer.
-    with(&<_>::default())?;
-    with(&absent_seats(client).await.ok()?)
-}
-
 impl Overview {
     /// Adds what the ledger holds against this validator to the node's own warnings.
     fn new(mut status: Status, standing: Option<ValidatorEntry>) -> Self {
         status.warnings.extend(standing.iter().flat_map(flag_warnings).map(String::from));
         status.warnings.extend(status.margin.filter(|margin| margin.warning).map(near_bound));
-        Self { status, standing, switch: None }
+        Self { status, standing }
     }
 }
 
@@ -183,7 +165,6 @@ impl fmt::Display for Overview {
         if let Some(state) = self.status.roster.as_ref().filter(|it| !it.is_trouble()) {
             writeln!(f, "roster     {state}")?;
         }
-        self.switch.iter().try_for_each(|switch| writeln!(f, "switch     {switch}"))?;
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
         let node = &self.status.node;

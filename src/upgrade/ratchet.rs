@@ -35,34 +35,21 @@ pub fn check(folder: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn has_advanced(folder: &Path) -> bool {
-    folder.join(mark_of(THIS_RELEASE)).exists()
-}
-
 /// For a command that would write the signing record in a form that earlier releases refuse.
 pub fn check_taken_over(folder: &Path) -> anyhow::Result<()> {
     ensure!(
         latest_in(folder).is_none_or(|latest| latest >= THIS_RELEASE),
         "{} is still the previous release's, which could not read what this command writes, so \
-         nothing was changed. Until the network has switched, use that release's program for it. \
-         After that, first start this release's node once",
+         nothing was changed. Use that release's program for it, or first start this release's \
+         node once",
         folder.display()
     );
     Ok(())
 }
 
-/// For releases before 0.5.0, which leave no mark of their own.
-pub fn note_earlier_release(folder: &Path) -> anyhow::Result<()> {
-    mark(folder, latest_in(folder).unwrap_or(Release { protocol: 0, messages: 0 }))
-}
-
 /// Call it before this release signs anything.
 pub fn advance(folder: &Path) -> anyhow::Result<()> {
-    mark(folder, THIS_RELEASE)
-}
-
-fn mark(folder: &Path, release: Release) -> anyhow::Result<()> {
-    let mark = folder.join(mark_of(release));
+    let mark = folder.join(mark_of(THIS_RELEASE));
     if mark.exists() {
         return Ok(());
     }

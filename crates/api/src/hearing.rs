@@ -1,5 +1,5 @@
-//! What a node serves while it lacks its seat, or does not know which release to run: just enough for
-//! a follower to show it how far the log had come (`docs/recovery.md`, rule T6).
+//! What a node serves while it lacks its seat: just enough for a follower to show it
+//! how far the log had come (`docs/recovery.md`, rule T6).
 
 use crate::{
     CurrentQuery, Query, Submission,
@@ -15,34 +15,19 @@ use axum::{
     response::Response,
     routing::{get, post},
 };
-use lattice_protocol::{Committee, ValidatorId};
+use lattice_protocol::Committee;
 use lattice_store::NO_SEAT;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::Mutex};
 
-const LACKS_A_RELEASE: &str = "the node takes no part until it knows which release has a quorum. If \
-    that lasts, either more operators must install this release, or those who have must all start it \
-    with --previous";
 const LACKS_A_SEAT: &str = "the node is waiting for validators to give its key a seat";
 /// A false proof keeps its connection this long, which bounds the checks that one client can cause.
 const REST_AFTER_LIE: Duration = Duration::from_secs(1);
 
 struct Hearing {
-    me: ValidatorId,
-    why: &'static str,
     take_news: Box<dyn Fn(Testimony) + Send + Sync>,
     /// The committee and the view that proofs have led to.
     known: Mutex<(Arc<Committee>, u64)>,
-}
-
-/// For a node that has yet to choose its release. See [`hear_followers_without_a_seat`].
-pub async fn hear_followers(
-    listener: TcpListener,
-    (me, committee): (ValidatorId, Arc<Committee>),
-    take_news: impl Fn(Testimony) + Send + Sync + 'static,
-) -> Infallible {
-    let (take_news, known) = (Box::new(take_news), (committee, 0).into());
-    Hearing { me, why: LACKS_A_RELEASE, take_news, known }.serve(listener).await
 }
 
 /// Gives `take_news` whatever clients prove after `committee`, each part once and in order.
@@ -52,7 +37,7 @@ pub async fn hear_followers_without_a_seat(
     take_news: impl Fn(Testimony) + Send + Sync + 'static,
 ) -> Infallible {
     let (take_news, known) = (Box::new(take_news), (committee, 0).into());
-    Hearing { me: NO_SEAT, why: LACKS_A_SEAT, take_news, known }.serve(listener).await
+    Hearing { take_news, known }.serve(listener).await
 }
 
 impl Hearing {
@@ -62,7 +47,7 @@ impl Hearing {
             .route("/v1/status", get(status_unless_current))
             .route("/health", get(async |it| HealthReport::from(status(it).await)))
             .route("/live", get(async || Json(serde_json::json!({"status": "live"}))))
-            .fallback(async move || ErrorCode::CatchingUp.because(self.why))
+            .fallback(async || ErrorCode::CatchingUp.because(LACKS_A_SEAT))
             .layer(from_fn(origins::answer_preflight))
             .layer(from_fn(keep_browsers_trying))
             .layer(from_fn(origins::allow))
@@ -75,10 +60,7 @@ impl Hearing {
 
 async fn status(State(hearing): State<Arc<Hearing>>) -> Status {
     let committee = hearing.known.lock().await.0.clone();
-    Status {
-        warnings: vec![hearing.why.into()],
-        ..Status::bare(hearing.me, &committee, &committee)
-    }
+    Status { warnings: vec![LACKS_A_SEAT.into()], ..Status::bare(NO_SEAT, &committee, &committee) }
 }
 
 async fn status_unless_current(
@@ -86,7 +68,7 @@ async fn status_unless_current(
     Query(CurrentQuery { current }): Query<CurrentQuery>,
 ) -> Result<Json<Status>, ErrorBody> {
     match current {
-        true => Err(ErrorCode::CatchingUp.because(hearing.why)),
+        true => Err(ErrorCode::CatchingUp.because(LACKS_A_SEAT)),
         false => Ok(Json(status(hearing).await)),
     }
 }

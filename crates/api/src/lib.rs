@@ -33,7 +33,7 @@ mod ticker;
 pub mod wire;
 
 pub use disputes::{DisputeQuery, Found};
-pub use hearing::{hear_followers, hear_followers_without_a_seat};
+pub use hearing::hear_followers_without_a_seat;
 pub use history::{History, Proved};
 pub use lattice_node::Attendance;
 pub use routes::{

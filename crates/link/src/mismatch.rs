@@ -2,7 +2,7 @@
 //! bytes, and answers a stranger with its own. None of that is authenticated.
 
 use crate::frame::Origin;
-use lattice_protocol::{Digest, HexBytes, ValidatorId};
+use lattice_protocol::{HexBytes, ValidatorId};
 use std::{cmp::Ordering, fmt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,21 +12,6 @@ pub struct Mismatch {
 }
 
 impl Mismatch {
-    /// A datagram that a node of any other release refuses, at the address of the seat `me`.
-    pub fn question(network: &Digest, me: ValidatorId) -> Vec<u8> {
-        let mut datagram = Vec::new();
-        Origin::new(network, me).write(&mut datagram);
-        datagram.push(0);
-        datagram
-    }
-
-    /// Takes any bytes. `None` unless they are from another release in this network.
-    pub fn of_release(datagram: &[u8], network: &Digest, me: ValidatorId) -> Option<Self> {
-        let (theirs, ours) = (Origin::read(datagram)?, Origin::new(network, me));
-        (theirs.network == ours.network && theirs.version != ours.version)
-            .then_some(Self { theirs, ours })
-    }
-
     pub fn peer(&self) -> ValidatorId {
         self.theirs.sender
     }

@@ -7,8 +7,8 @@
 
 mod ancestors;
 mod calling;
-mod census;
 mod credentials;
+mod era_poll;
 mod forgers;
 mod gossip;
 mod intake;
@@ -19,7 +19,7 @@ mod released;
 mod successors;
 mod testimony;
 
-pub use census::{Census, CensusAnswer, Stance};
+pub use era_poll::is_latest_era;
 pub use letter::{Sender, Token};
 pub use testimony::Testimony;
 

@@ -1,10 +1,8 @@
 //! The end of a build's use: the network has moved to a release that it does not know.
 
-use crate::{Node, record::Record};
 use lattice_link::MESSAGES_VERSION;
 use lattice_ordering::Ballot;
 use lattice_protocol::{Handover, PROTOCOL_VERSION, Release};
-use lattice_store::Journaled;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -39,17 +37,6 @@ impl Outdated {
     }
 }
 
-impl Node {
-    /// That of the newest batch in a node's journal.
-    pub fn height_reached(journal: &Journaled) -> u64 {
-        let height = |record: &Vec<u8>| match postcard::from_bytes(record).ok()? {
-            Record::Batch(batch) => Some(batch.header.height),
-            _ => None,
-        };
-        journal.records.iter().filter_map(height).max().unwrap_or(0)
-    }
-}
-
 impl fmt::Display for Outdated {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { protocol, view } = self;
@@ -62,7 +49,7 @@ impl fmt::Display for Outdated {
             false => write!(
                 f,
                 "peers run a later release, and this node has been left at view {view}: it is \
-                 outdated, so install that release and start it with --previous"
+                 outdated, so install that release"
             ),
         }
     }

@@ -10,9 +10,8 @@ use crate::{
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
-use lattice_ordering::CertifiedBallot;
 use lattice_protocol::{
-    Committee, Digest, Finality, Handover, Identity, PROTOCOL_VERSION, Secret, ValidatorId, era_of,
+    Committee, Digest, Finality, Handover, Identity, Secret, ValidatorId, era_of,
 };
 use lattice_store::{
     Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError, StoredSuccession,
@@ -156,34 +155,19 @@ pub async fn find_seat_beside_clients(
     }
 }
 
-/// What a node's signing record says of its past.
-pub(crate) struct Recalled {
-    /// The view of its last vote.
-    pub voted: u64,
-    /// The record is as `init` has left it.
-    pub is_first: bool,
-    /// The record has a certificate of this release, and the folder has none.
-    pub is_upgraded_without_folder: bool,
-}
-
 /// Makes a witness of a node that cannot start yet. It writes nothing.
-pub(crate) fn show_stored_lock(
+fn show_stored_lock(
     courier: &mut Courier,
     disk: Arc<dyn Disk>,
     signing: &Arc<dyn SigningDisk>,
     keys: impl FnOnce() -> Vec<Secret>,
-) -> Recalled {
+) {
     let genesis = courier.succession().first().clone();
     let seat = recalled_seat(&genesis, &*disk, signing).unwrap_or(NO_SEAT);
     let mut certificates = certificates_in(&genesis, disk).unwrap_or_default();
-    let (record, claim) = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
-    let is_new = |it: &CertifiedBallot| it.ballot.protocol >= PROTOCOL_VERSION;
-    let is_upgraded_without_folder =
-        record.proofs().any(is_new) && !certificates.iter().any(is_new);
+    let (record, _) = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
     certificates.extend(record.proofs().cloned());
     courier.show_lock(&certificates, seat, keys);
-    let (voted, is_first) = (record.voted, claim == lattice_ordering::Claim::First);
-    Recalled { voted, is_first, is_upgraded_without_folder }
 }
 
 /// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.

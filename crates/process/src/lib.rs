@@ -49,24 +49,6 @@ impl Process {
         })
     }
 
-    /// For what comes before the validator. `None` after SIGTERM or SIGINT.
-    pub fn unless_stopped<T>(&mut self, work: impl Future<Output = T>) -> io::Result<Option<T>> {
-        let runtime = runtime()?;
-        let outcome = runtime.block_on(async {
-            tokio::select! {
-                biased;
-                Ok(signal) = &mut self.stop => {
-                    tracing::info!(signal, "stopped");
-                    None
-                }
-                outcome = work => Some(outcome),
-            }
-        });
-        runtime.shutdown_background();
-        logs::flush();
-        Ok(outcome)
-    }
-
     /// Runs a validator until SIGTERM or SIGINT, or until it fails. `build` runs inside the runtime of
     /// the calling thread, which then carries the node. HTTP, signals and logs get threads of their
     /// own, so that no client or log reader can hold up a vote, and nothing can hold up a stop.

@@ -89,32 +89,24 @@ async fn a_browser_is_told_to_come_back_to_a_node_that_is_catching_up() {
 }
 
 #[tokio::test]
-async fn a_node_that_waits_for_its_release_or_its_seat_keeps_a_browser_trying_too() {
+async fn a_node_that_waits_for_its_seat_keeps_a_browser_trying_too() {
     let committee = Network::ready().await.committee.clone();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    for has_seat in [true, false] {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, known) =
-            (format!("http://{}", listener.local_addr().unwrap()), committee.clone());
-        match has_seat {
-            true => tokio::spawn(lattice_api::hear_followers(listener, (0, known), drop)),
-            false => {
-                tokio::spawn(lattice_api::hear_followers_without_a_seat(listener, known, drop))
-            }
-        };
-        let events = http.get(format!("{url}/v1/events")).header("Accept", "text/event-stream");
-        let preflight = http.request(reqwest::Method::OPTIONS, format!("{url}/v1/blocks"));
-        for (request, status, is_open) in [
-            (events, 200, true),
-            (http.get(format!("{url}/v1/verdicts")), 503, true),
-            (preflight.header("Access-Control-Request-Method", "POST"), 204, true),
-            (http.get(format!("{url}/v1/status")), 200, false),
-        ] {
-            let answer = request.send().await.unwrap();
-            assert_eq!(answer.status(), status, "{}", answer.url());
-            assert_eq!(answer.headers().contains_key("access-control-allow-origin"), is_open);
-            assert_eq!(answer.headers()["connection"], "close");
-        }
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(lattice_api::hear_followers_without_a_seat(listener, committee, drop));
+    let events = http.get(format!("{url}/v1/events")).header("Accept", "text/event-stream");
+    let preflight = http.request(reqwest::Method::OPTIONS, format!("{url}/v1/blocks"));
+    for (request, status, is_open) in [
+        (events, 200, true),
+        (http.get(format!("{url}/v1/verdicts")), 503, true),
+        (preflight.header("Access-Control-Request-Method", "POST"), 204, true),
+        (http.get(format!("{url}/v1/status")), 200, false),
+    ] {
+        let answer = request.send().await.unwrap();
+        assert_eq!(answer.status(), status, "{}", answer.url());
+        assert_eq!(answer.headers().contains_key("access-control-allow-origin"), is_open);
+        assert_eq!(answer.headers()["connection"], "close");
     }
 }
 

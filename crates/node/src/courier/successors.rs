@@ -67,8 +67,7 @@ impl Courier {
     }
 
     pub(super) fn take_continuation(&mut self, from: Sender, shown: &Continuation, now: Instant) {
-        let is_heeded = self.heeds_locks() || self.heeds_drafts();
-        let is_wanted = from.is_proven && is_heeded && !self.is_history_given_up();
+        let is_wanted = from.is_proven && self.heeds_locks() && !self.is_history_given_up();
         if !(is_wanted && self.successors.unreadable.is_worth_a_check(from.peer, now)) {
             return;
         }

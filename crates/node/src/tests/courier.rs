@@ -1,13 +1,13 @@
 use super::{COMMITTEE, decoding::mutants};
 use crate::{
-    courier::{Census, CensusAnswer, Courier, Sender, Stance},
+    courier::{Courier, Sender},
     leavers::Word,
     timers::{SECOND, TICK},
 };
 use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::*;
-use lattice_store::{MemoryDisk, MemorySigningDisk, StoredSuccession};
+use lattice_store::{MemoryDisk, StoredSuccession};
 use std::{
     collections::BTreeSet,
     io,
@@ -558,62 +558,4 @@ fn known_issue_nor_does_that_flood_if_its_key_is_new_to_them() {
     let key = Secret::test_newcomer(0, 0);
     let mut joining = after_a_flood(witness(lock(5, &VOTES)), key, &lock(9, &FORGED));
     assert!(joining.courier.take_news(0).is_some(), "it is not heard");
-}
-
-fn witness_of_a_draft(protocol: u16, votes: [(ValidatorId, ValidatorId); 3]) -> Machine {
-    let notarize = Ballot::notarize(&Header::default(), 0);
-    let ballot = Ballot { kind: VoteKind::Draft, protocol, view: 5, ..notarize };
-    let vote = |key| ballot.sign(COMMITTEE.id(), &Secret::test_validator(0, key)).signature;
-    let certificate = Certificate::aggregate(&votes.map(|(seat, key)| (seat, vote(key)))).unwrap();
-    witness(CertifiedBallot { ballot, certificate })
-}
-
-fn census() -> Census {
-    let (genesis, disk) = (Committee::clone(&COMMITTEE).into(), Arc::new(MemoryDisk::new()));
-    let mut census = Census::new(&genesis, disk.clone(), [7; 32]).unwrap();
-    census.testify(disk, Arc::new(MemorySigningDisk::default()), Vec::new);
-    census
-}
-
-/// Seat 1's `census` gets what the `witness` has `said`, and they talk on until both are silent.
-fn after_talk(mut census: Census, mut witness: Machine, mut said: Vec<Datagram>) -> Census {
-    let own = CensusAnswer { seat: 1, stance: Stance::Either, era: 0 };
-    while let Some((_, datagram)) = said.pop() {
-        let mut sent = Sent::default();
-        census.receive((&datagram, witness.at), own, &mut sent);
-        for (_, answer) in sent.0 {
-            said.extend(witness.answers(&answer, home(1), Instant::now()));
-        }
-    }
-    census
-}
-
-#[test]
-fn a_true_draft_of_this_release_shows_a_missed_upgrade() {
-    let (new, forged) = (PROTOCOL_VERSION, [(0, 3), (2, 3), (3, 3)]);
-    for (protocol, votes, shows) in
-        [(new, VOTES, true), (new - 1, VOTES, false), (new, forged, false)]
-    {
-        let mut witness = witness_of_a_draft(protocol, votes);
-        let call = witness.call(1, Instant::now());
-        let is_shown = after_talk(census(), witness, call).shows_a_missed_upgrade();
-        assert_eq!(is_shown, shows, "{protocol} {votes:?}");
-    }
-}
-
-/// The child has the port that the witness calls, and 0.5.0 cannot read a draft. Its parent only asks.
-#[test]
-fn so_it_does_to_a_node_whose_child_runs() {
-    let (new, forged) = (PROTOCOL_VERSION, [(0, 3), (2, 3), (3, 3)]);
-    for (protocol, votes, shows) in
-        [(new, VOTES, true), (new - 1, VOTES, false), (new, forged, false)]
-    {
-        let genesis = Committee::clone(&COMMITTEE).into();
-        let census = Census::new(&genesis, Arc::new(MemoryDisk::new()), [7; 32]).unwrap();
-        let mut witness = witness_of_a_draft(protocol, votes);
-        let answers =
-            census.questions(3).map(|it| witness.answers(&it, home(1), Instant::now())).concat();
-        let is_shown = after_talk(census, witness, answers).has_heard_new_draft();
-        assert_eq!(is_shown, shows, "{protocol} {votes:?}");
-    }
 }

@@ -1,7 +1,7 @@
 //! The signing record on a real file system, where no tool can copy a file's number and birth time.
 
 use super::{
-    COPIES, FileId, Found, KeptHandovers, MemorySigningDisk, SIGNING_BLOCK, Saved, SigningDisk,
+    COPIES, FileId, Found, KeptHandovers, SIGNING_BLOCK, Saved, SigningDisk,
     stamp::{self, Count, SEAL, STAMP},
 };
 use crate::{Disk, StoreError, folder::sync_names};
@@ -58,11 +58,6 @@ impl SigningFile {
             Err(Found::Damage) if !is_marked => Err(foreign(path)),
             Err(_) => Ok(None),
         }
-    }
-
-    /// A copy in memory, for one who must neither lock nor make the file.
-    pub fn view(path: &Path) -> io::Result<MemorySigningDisk> {
-        Ok(MemorySigningDisk { bytes: read_blocks(path)?.into(), ..<_>::default() })
     }
 
     /// Whether `path` is lost with the machine's memory, or with its container.

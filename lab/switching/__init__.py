@@ -1,1 +1,0 @@
-"""Upgrades running nodes one at a time, under load, and lets them switch together."""
