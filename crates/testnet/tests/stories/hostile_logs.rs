@@ -1,7 +1,7 @@
 //! A lying leader's batches and lists must not crash the planner, which every node runs on them.
 
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
-#[path = "../../ledger/tests/ledger/harness.rs"]
+#[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
 
 use harness::*;
