@@ -496,8 +496,7 @@ impl<'a> World<'a> {
         let (machine, reader) = (&mut self.machines[index], &mut self.readers[index]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         reader.excuses_damage = machine.has_rotted;
-        reader.has_holes = process.handle.archive().missing() > 0;
-        if process.handle.is_ready() && !reader.has_holes {
+        if process.handle.is_ready() && process.handle.archive().missing() == 0 {
             self.losses.caught_up(index);
         }
         for (entry, standing) in process.receipts.try_iter() {

@@ -1,6 +1,10 @@
 //! One history, whichever node shows it and whenever.
 
-use super::{eras::Eras, reports::check_guard};
+use super::{
+    eras::Eras,
+    log_time::{Step, check_steps},
+    reports::check_guard,
+};
 use crate::{Millis, keys::Keys, plan::quorum_in, process::Process};
 use anyhow::{Context, Result, bail, ensure};
 use lattice_ledger::OpenBlock;
@@ -17,13 +21,6 @@ use std::{
 };
 
 const MAX_STEP_US: u64 = 10_000_000;
-/// The most that an outage may take from a dispute's window, where nothing else is slow: 3 s, and
-/// the allowance for brisk links and a failed term or two.
-const OUTAGE_STEP_US: u64 = 3_500_000;
-/// The most that any other step may make up of what earlier ones left out.
-const CATCH_UP_US: u64 = 900_000;
-/// From a batch's making to its first vote, where nothing is slow.
-const FIRST_VOTE: Millis = 50;
 
 pub struct History {
     pub eras: Eras,
@@ -151,25 +148,15 @@ impl History {
         self.steps().map(|(parent, child)| child.time_us - parent.time_us).max().unwrap_or(0)
     }
 
-    /// The outage is forgiven, and no other step counts much more than really passed.
     pub fn check_log_time(&self, outage_end: Millis) -> Result<()> {
         let voted_at = |it: &Header| {
             self.voted_at.get(&it.digest()).with_context(|| format!("log time: no vote for {it:?}"))
         };
-        for (parent, child) in self.steps() {
+        let step = |(parent, child): (&Header, &Header)| {
             let (from, to) = (*voted_at(parent)?, *voted_at(child)?);
-            let most_us = match from <= outage_end + FIRST_VOTE && outage_end <= to {
-                true => OUTAGE_STEP_US,
-                // Clocks are up to a hundredth off.
-                false => (to + FIRST_VOTE - from) * 1010 + CATCH_UP_US,
-            };
-            let (step_us, height) = (child.time_us - parent.time_us, child.height);
-            ensure!(
-                step_us <= most_us,
-                "log time: height {height} counts {step_us} µs from {from} to {to} ms"
-            );
-        }
-        Ok(())
+            Ok(Step { height: child.height, counts_us: child.time_us - parent.time_us, from, to })
+        };
+        check_steps(&self.steps().map(step).collect::<Result<Vec<_>>>()?, outage_end)
     }
 
     /// The most heights that one finalization made final.
@@ -208,7 +195,12 @@ impl History {
         let height = settled.finality.as_ref().map_or(0, |finality| finality.header.height);
         let owed = reader.height.max(if is_ready { reader.owed } else { 0 });
         ensure!(height >= owed, "disappearance: it shows height {height}, but {owed} was final");
-        let Some(finality) = settled.finality.as_ref().filter(|_| height > reader.height) else {
+        // Holes are also filled while no height becomes final, as in a hold.
+        let has_holes = process.handle.archive().missing() > 0;
+        let has_filled_holes = std::mem::replace(&mut reader.has_holes, has_holes) && !has_holes;
+        let is_higher = height > reader.height;
+        let Some(finality) = settled.finality.as_ref().filter(|_| is_higher || has_filled_holes)
+        else {
             return Ok(None);
         };
         self.note_header(finality.header, now)?;
@@ -226,7 +218,7 @@ impl History {
             reader.verdicts += 1;
         }
         (reader.height, reader.verdict_count) = (height, finality.header.verdict_count);
-        if self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
+        if !is_higher || self.checked.insert(height, finality.clone()).as_ref() == Some(finality) {
             return Ok(None);
         }
         let set = self.eras.set_in(era_of(finality.header.view));

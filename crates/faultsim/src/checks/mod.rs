@@ -5,6 +5,7 @@ mod conduct;
 mod durability;
 mod eras;
 mod history;
+mod log_time;
 mod losses;
 mod progress;
 mod reach;
