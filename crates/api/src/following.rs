@@ -7,7 +7,7 @@ use crate::{
 use lattice_protocol::{Change, Committee, Digest, Finality, Handover, Header, ProofError, era_of};
 use lattice_store::ProvedPage;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -28,10 +28,34 @@ pub struct StretchQuery {
     pub until: Option<u64>,
     /// Give only the hash of verdict `from`, proved in the tree of `size`, if the node has that proof.
     pub leaf: Option<bool>,
+    /// Give only the peaks of the tree of `size`, if the node has them.
+    pub peaks: Option<bool>,
+    /// Give only a run of verdicts before `until`, proved in the tree of `size` or by an old certificate.
+    pub remnant: Option<bool>,
+}
+
+/// What a follower asks for in place of a [`Stretch`], to get past lost verdicts or to get them back.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Leaf,
+    Peaks,
+    Remnant,
 }
 
 impl StretchQuery {
     pub const SEARCHED_VERDICTS: u64 = 2000;
+
+    pub(crate) fn searched(&self) -> Range<u64> {
+        let furthest = self.from.saturating_add(Self::SEARCHED_VERDICTS);
+        self.from..self.until.unwrap_or(furthest).min(furthest)
+    }
+
+    pub fn of_part(part: Part, sequences: Range<u64>, size: u64) -> Self {
+        let [leaf, peaks, remnant] =
+            [Part::Leaf, Part::Peaks, Part::Remnant].map(|it| (it == part).then_some(true));
+        let (from, until, size) = (sequences.start, Some(sequences.end), Some(size));
+        Self { from, until, size, leaf, peaks, remnant, ..Self::default() }
+    }
 }
 
 /// The next part of the history, under one certificate. It travels in postcard.

@@ -1,5 +1,5 @@
 //! What is final, as of one height. The archive may run ahead of the certificate, and nothing
-//! beyond the certificate may be served (P2), so all reading of verdicts goes through here.
+//! that the certificate does not prove may be served (P2), so all reading of verdicts goes through here.
 
 use crate::{
     feed::{self, Tip},
@@ -12,12 +12,15 @@ use lattice_node::{Handle, Outdated, Stats};
 use lattice_protocol::{
     Block, Entry, Evidence, Finality, Handover, Header, PROTOCOL_VERSION, Proof, Report, Signed,
     Statement, Tenure, ValidatorId, Verdict, era_of, is_signed_by,
+    merkle::{Frontier, root_from_path},
 };
-use lattice_store::{Archive, Latest, ProvedLeaf, ProvedPage, StoreError, StoredSuccession};
+use lattice_store::{
+    Archive, Latest, ProvedLeaf, ProvedPage, Remnant, StoreError, StoredSuccession,
+};
 use serde::Serialize;
 use std::{
     ops::{Deref, Range, RangeInclusive},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 /// An answer's own keys, which may have the rules or a certificate among them.
@@ -29,6 +32,8 @@ pub struct Proved {
     finality: Option<Finality>,
     succession: Arc<StoredSuccession>,
     archive: Archive,
+    /// Set once the archive is known to begin with the verdicts of `finality`.
+    is_certified: OnceLock<()>,
     /// Why later verdicts may exist that will not be added to it.
     ending: Option<ErrorBody>,
     /// A follower has none.
@@ -37,6 +42,13 @@ pub struct Proved {
 
 /// A validator's, which has the ledger too.
 pub struct History(Proved);
+
+fn uncertified() -> ErrorBody {
+    ErrorCode::Damaged.because(
+        "the data folder's verdicts are not those that the node's certificate proves, so its files \
+         are of different histories. Restore a whole folder, or start the node on an empty one",
+    )
+}
 
 /// As many as fit an answer of `most_bytes` in JSON, and at least one.
 pub(crate) fn fill_page<T: Serialize>(items: impl Iterator<Item = T>, most_bytes: usize) -> Vec<T> {
@@ -99,6 +111,7 @@ impl History {
             finality: settled.finality.clone(),
             succession: node.succession().into(),
             archive: node.archive().clone(),
+            is_certified: OnceLock::new(),
             ending: outrun_by
                 .map(|fork| ErrorCode::Forked.because(fork))
                 .or(left_behind)
@@ -132,7 +145,7 @@ impl feed::Archive for Proved {
     }
 
     fn next_of(&self, shard: u16, among: Range<u64>) -> Result<Option<u64>, ErrorBody> {
-        Ok(self.archive.next_of_shard(shard, among)?)
+        Ok(self.certified()?.next_of_shard(shard, among)?)
     }
 }
 
@@ -145,7 +158,7 @@ impl Proved {
         archive: Archive,
         ending: Option<ErrorBody>,
     ) -> Self {
-        Self { finality, succession, archive, ending, ledger: None }
+        Self { finality, succession, archive, is_certified: OnceLock::new(), ending, ledger: None }
     }
 
     #[cfg(test)]
@@ -185,7 +198,8 @@ impl Proved {
         most: usize,
     ) -> Result<(Vec<T>, bool), ErrorBody> {
         let among = among.start..among.end.min(self.verdict_count());
-        let Latest { sequences, is_complete } = self.archive.latest_of_shard(shard, among, most)?;
+        let Latest { sequences, is_complete } =
+            self.certified()?.latest_of_shard(shard, among, most)?;
         let verdicts = sequences.into_iter().map(|sequence| self.verdict(sequence).map(T::from));
         Ok((verdicts.collect::<Result<_, _>>()?, is_complete))
     }
@@ -201,12 +215,12 @@ impl Proved {
 
     /// Verdicts from `from`, in the tree of `size`, which is at most [`Self::verdict_count`].
     pub(crate) fn page(&self, from: u64, size: u64) -> Result<ProvedPage, ErrorBody> {
-        Ok(self.archive.proved_page(from..size, size, PAGE_BYTES)?)
+        Ok(self.certified()?.proved_page(from..size, size, PAGE_BYTES)?)
     }
 
     /// The same for the first run `among` these that it can prove.
     pub(crate) fn first_page(&self, among: Range<u64>, size: u64) -> Option<ProvedPage> {
-        self.archive.first_proved_page(among, size, PAGE_BYTES)
+        self.certified().ok()?.first_proved_page(among, size, PAGE_BYTES)
     }
 
     /// The handovers after the first `known`, and the certificate too if they all fit `most_bytes`.
@@ -243,12 +257,12 @@ impl Proved {
 
     /// `sequence` is below [`Self::verdict_count`].
     pub fn verdict(&self, sequence: u64) -> Result<Verdict, ErrorBody> {
-        let verdict = self.archive.get(sequence)?.filter(|verdict| self.covers(verdict));
+        let verdict = self.certified()?.get(sequence)?.filter(|verdict| self.covers(verdict));
         verdict.ok_or_else(|| ErrorBody::internal(format!("verdict {sequence} is missing")))
     }
 
     pub fn find(&self, shard: u16, slot: u32) -> Result<Option<Verdict>, ErrorBody> {
-        let found = match self.archive.find(shard, slot) {
+        let found = match self.certified()?.find(shard, slot) {
             Err(StoreError::Missing) if self.is_undecided(shard, slot) => None,
             found => found?.filter(|verdict| self.covers(verdict)),
         };
@@ -260,7 +274,19 @@ impl Proved {
 
     /// A verdict's proved hash, which can outlast the verdict.
     pub fn leaf(&self, sequence: u64, size: u64) -> Option<ProvedLeaf> {
-        (size <= self.verdict_count()).then(|| self.archive.proved_leaf(sequence, size).ok())?
+        (size <= self.verdict_count())
+            .then(|| self.certified().ok()?.proved_leaf(sequence, size).ok())?
+    }
+
+    pub(crate) fn tree(&self, size: u64) -> Option<Frontier> {
+        (size <= self.verdict_count()).then(|| self.certified().ok()?.frontier_at(size).ok())?
+    }
+
+    /// The first run that it has `among` these, for a follower whose tree has `size`.
+    pub(crate) fn remnant(&self, among: Range<u64>, size: u64) -> Option<Remnant> {
+        let size = size.min(self.verdict_count());
+        let remnant = self.certified().ok()?.remnant(among, size, None, PAGE_BYTES)?;
+        remnant.page.verdicts.iter().all(|it| self.verdict(it.sequence).is_ok()).then_some(remnant)
     }
 
     /// For a report that its block's verdict does not list. `None` if this node cannot tell.
@@ -289,9 +315,10 @@ impl Proved {
         mut handovers: Vec<Handover>,
     ) -> Result<Proof, ErrorBody> {
         let under = |finality: Finality| {
-            self.archive
-                .path(verdict.sequence, finality.header.verdict_count)
-                .map(|path| (finality, path))
+            let Header { verdict_count: size, verdict_root, .. } = finality.header;
+            let path = self.archive.path(verdict.sequence, size)?;
+            let root = root_from_path(verdict.leaf(), verdict.sequence, size, &path);
+            (root == Some(verdict_root)).then_some((finality, path)).ok_or_else(uncertified)
         };
         let latest = under(self.finality.clone().expect("a verdict is final, so a height is"));
         let vouched = || self.archive.vouchers().into_iter().rev().find_map(|it| under(it).ok());
@@ -366,6 +393,18 @@ impl Proved {
                 )
         );
         !is_used || ledger.open_block(shard, slot).is_some()
+    }
+
+    /// The archive ties all that it gives or denies to its own tree. This ties that to the certificate.
+    fn certified(&self) -> Result<&Archive, ErrorBody> {
+        let Header { verdict_count, verdict_root, .. } = self.header();
+        if verdict_count > 0 && self.is_certified.get().is_none() {
+            if self.archive.frontier_at(verdict_count)?.root() != verdict_root {
+                return Err(uncertified());
+            }
+            _ = self.is_certified.set(());
+        }
+        Ok(&self.archive)
     }
 
     fn covers(&self, verdict: &Verdict) -> bool {

@@ -41,19 +41,13 @@ async fn repair(follower: &Follower) -> Result<bool, StoreError> {
     let Some(lack) = blocking(move || archive.repair()).await? else { return Ok(true) };
     let Some(page) = fetch(follower, &lack).await else { return Ok(false) };
     let archive = follower.archive.clone();
-    blocking(move || archive.restore(page.before, &page.verdicts)).await.map(|()| true)
+    blocking(move || archive.restore(page)).await.map(|()| true)
 }
 
 async fn fetch(follower: &Follower, lack: &Lack) -> Option<Page> {
     let (from, size, root) = (lack.sequences.start, lack.tree_size, lack.root);
-    let query = StretchQuery {
-        from,
-        known_handovers: u64::MAX,
-        after_view: None,
-        size: Some(size),
-        until: None,
-        leaf: None,
-    };
+    let query =
+        StretchQuery { from, known_handovers: u64::MAX, size: Some(size), ..<_>::default() };
     let pages = follower.upstreams.iter().map(|upstream| {
         let page =
             async move { upstream.stretch(query).await.ok()?.page?.check(from..size, size, root) };

@@ -51,6 +51,8 @@ pub struct Anchor {
     pub continues: Frontier,
     /// The hashes that prove its verdicts in the header's tree.
     pub onward: Vec<(Subtree, Digest)>,
+    /// The hashes that would tie the node's verdicts to the header's tree are lost everywhere.
+    pub is_untied: bool,
     /// The node may have signed for so many verdicts. It has promised to keep those (P2), so it
     /// fetches them before it drops the batches that they follow from.
     owed: u64,
@@ -108,6 +110,8 @@ pub struct CatchUp {
     salvage: Salvage,
     /// The batch of a finalization that may be a rival's.
     suspect: Option<Item>,
+    /// A certificate then does not show which side it is from.
+    pub knows_of_fork: bool,
 }
 
 impl CatchUp {
@@ -126,6 +130,7 @@ impl CatchUp {
             repair,
             salvage,
             suspect,
+            knows_of_fork: false,
         }
     }
 
@@ -227,24 +232,38 @@ impl CatchUp {
             }
         };
         if is_better {
-            let (proof, (continues, onward)) = (goal.clone(), <_>::default());
+            let (proof, (continues, onward, is_untied)) = (goal.clone(), <_>::default());
             let is_rooted =
                 |at: &&Batch| matches!(chain.lineage(at.header.digest()), Lineage::Whole(_));
             let counts =
                 chain.batches_since_snapshot().filter(is_rooted).map(|at| at.header.verdict_count);
             let owed = counts.chain(self.anchor.as_ref().map(|old| old.owed)).max().unwrap_or(0);
             let (linked, foreseen) = (header.height, chain.unsettled_verdicts().cloned().collect());
-            self.anchor = Some(Anchor { header, proof, linked, continues, onward, owed, foreseen });
+            self.anchor = Some(Anchor {
+                header,
+                proof,
+                linked,
+                continues,
+                onward,
+                is_untied,
+                owed,
+                foreseen,
+            });
             // They are older than the snapshot, and would hold it up.
             self.batches = None;
+            self.leaf = None;
         }
     }
 
     fn plan_snapshot(&mut self, held: u64, now: Instant) {
+        let is_tie_lost = self.leaf.is_some_and(|leaf| self.downloads.is_lost(&leaf, now));
         (self.continuation, self.leaf) = (None, None);
-        let Some(Anchor { header, continues, owed, .. }) = &self.anchor else { return };
+        let Some(Anchor { header, continues, is_untied, owed, .. }) = &mut self.anchor else {
+            return;
+        };
+        *is_untied = (*is_untied || is_tie_lost) && !self.knows_of_fork;
         let (size, mut item) = (header.verdict_count, Item::Snapshot { digest: header.snapshot });
-        if held < size && (held != continues.size() || held < *owed) {
+        if held < size && !*is_untied && (held != continues.size() || held < *owed) {
             let to = (*owed).clamp(held + 1, size);
             item = *self.continuation.insert(Item::Verdicts { from: held, to, size });
             let is_lost = self.downloads.was_asked_of_all(&item, now);
@@ -323,7 +342,7 @@ impl CatchUp {
                 let anchor = self.anchor.as_mut()?;
                 let page = item::check_page(&bytes, from, to, size, anchor.header.verdict_root);
                 page.map(|page| {
-                    anchor.onward = page.hashes_onward(size);
+                    anchor.onward = page.hashes_onward();
                     anchor.continue_with(page.before, page.verdicts)
                 })
             }

@@ -165,7 +165,7 @@ impl Upkeep {
         if has_work && now >= self.repair_due + pause && !self.is_writing() {
             let supplied = self.supplied.take();
             self.begin(archive, Job::Repair { restores: supplied.is_some() }, now, |archive| {
-                supplied.map_or(Ok(()), |page| archive.restore(page.before, &page.verdicts))?;
+                supplied.map_or(Ok(()), |page| archive.restore(page))?;
                 archive.repair()
             });
         }

@@ -7,7 +7,7 @@ pub fn leaf(bytes: &[u8]) -> Digest {
     Digest::of(&[&[0], bytes])
 }
 
-fn parent(left: Digest, right: Digest) -> Digest {
+pub fn parent(left: Digest, right: Digest) -> Digest {
     Digest::of(&[&[1], &left.0, &right.0])
 }
 
@@ -112,6 +112,12 @@ impl Frontier {
 
     pub fn root(&self) -> Digest {
         fold(&self.peaks)
+    }
+
+    /// Whether it is the edge of the tree of `size` that has this `root`. One that was decoded may
+    /// have any shape.
+    pub fn is(&self, size: u64, root: Digest) -> bool {
+        (self.size, self.peaks.len(), self.root()) == (size, size.count_ones() as usize, root)
     }
 
     /// Appends a leaf, and tells `completed` of each perfect subtree that it ends.

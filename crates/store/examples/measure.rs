@@ -72,6 +72,20 @@ fn read(archive: &Archive) -> anyhow::Result<()> {
         reads.time(|| find().and_then(|_| archive.path(at, archive.len())))?;
     }
     reads.print("find and prove a verdict");
+    for (name, count) in [("read a verdict", 1), ("read a page of 1,000", 1000)] {
+        let mut reads = Timings::default();
+        for _ in 0..archive.len().min(200) {
+            let from = rng.random_range(0..archive.len());
+            reads.time(|| archive.page(from, count, usize::MAX))?;
+        }
+        reads.print(name);
+    }
+    let (mut reads, from) = (Timings::default(), archive.len() / 2);
+    for _ in 0..5 {
+        let mut own = (from..archive.len()).step_by(SHARDS as usize).take(1000);
+        reads.time(|| own.try_for_each(|at| archive.get(at).map(drop)))?;
+    }
+    reads.print("read 1,000 of one shard");
     Ok(())
 }
 

@@ -15,6 +15,7 @@ mod repair;
 mod salvage;
 mod scrub;
 mod spare;
+mod ties;
 mod tree;
 mod unlisted;
 mod verdicts;
@@ -90,6 +91,14 @@ impl Archive {
         Ok(())
     }
 
+    /// The same if the archive's later verdicts are known to be another history's.
+    pub fn resume_only(&self, promised: &Frontier) -> Result<(), StoreError> {
+        let flushing = self.0.flushing.lock();
+        self.0.flushed.disown(promised)?;
+        drop(flushing);
+        self.resume(promised)
+    }
+
     /// What is known to be damaged now, or is still to be checked after damage.
     pub fn damage(&self) -> Option<String> {
         self.0.flushed.damage.describe().or_else(|| self.0.flushed.describe_unchecked())
@@ -119,10 +128,11 @@ impl Archive {
         self.0.flushed.repair()
     }
 
-    /// Puts back verdicts that follow `before`, and are proved to be in the tree of a [`Lack`].
-    pub fn restore(&self, before: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
+    /// Puts back verdicts that are proved to be in the tree of a [`Lack`].
+    pub fn restore(&self, page: Page) -> Result<(), StoreError> {
         let _flushing = self.0.flushing.lock();
-        self.0.flushed.restore(before, verdicts)
+        self.0.flushed.keep_proved(page.before.subtrees().chain(page.hashes_onward()))?;
+        self.0.flushed.restore(page.before, &page.verdicts)
     }
 
     /// Before [`Self::skip_to`]: hashes of that tree which prove the verdicts so far. Else those would
@@ -327,7 +337,7 @@ impl Archive {
         Ok(verdicts)
     }
 
-    /// The audit path of a verdict in the tree of the first `tree_size`.
+    /// The audit path of a verdict in the tree of the first `tree_size`. Its hashes are not checked.
     pub fn path(&self, sequence: u64, tree_size: u64) -> Result<Vec<Digest>, StoreError> {
         let held = self.len();
         if sequence >= tree_size || tree_size > held {
@@ -344,8 +354,14 @@ impl Archive {
                 Err(StoreError::OutOfRange { sequence: 0, tree_size: size, held })
             }
             held if size == held => Ok(frontier),
-            _ => Frontier::load(size, |subtree| self.hash(subtree)),
+            _ => Frontier::load(size, |subtree| self.tied_hash(subtree)),
         }
+    }
+
+    /// Whether it is known to have another hash than `tree` for any of that one's peaks.
+    pub fn contradicts(&self, tree: &Frontier) -> bool {
+        let mut comparable = tree.subtrees().filter(|&(at, _)| last_leaf(at) < self.len());
+        comparable.any(|(at, hash)| self.tied_hash(at).is_ok_and(|own| own != hash))
     }
 
     /// Rows leave memory only once they are flushed, so readers look here first.
@@ -360,9 +376,16 @@ impl Archive {
         }
     }
 
-    /// A verdict that matches its leaf, and the size of its encoding.
+    fn tied_hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
+        match self.unflushed(last_leaf(subtree)) {
+            Some(_) => self.hash(subtree),
+            None => self.0.flushed.tied_hash(subtree),
+        }
+    }
+
+    /// A verdict whose leaf is tied, and the size of its encoding.
     fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
         let Some(row) = self.unflushed(sequence) else { return self.0.flushed.read(sequence) };
-        Ok((packing::unpack(&row.encoded).expect("it was packed here").0, row.encoded.len()))
+        Ok((row.verdict(), row.encoded.len()))
     }
 }

@@ -37,9 +37,16 @@ pub async fn get_stretch(
     let is_near = proved.verdict_count().saturating_sub(query.from) <= STRETCH_LOOKUP_VERDICTS
         && era_of(proved.header().view).saturating_sub(query.known_handovers) <= 1;
     let encode = move || {
-        let encoded = match query.leaf {
-            Some(true) => {
-                postcard::to_stdvec(&query.size.and_then(|size| proved.leaf(query.from, size)))
+        let StretchQuery { from, size, .. } = query;
+        let encoded = match query {
+            StretchQuery { leaf: Some(true), .. } => {
+                postcard::to_stdvec(&size.and_then(|size| proved.leaf(from, size)))
+            }
+            StretchQuery { peaks: Some(true), .. } => {
+                postcard::to_stdvec(&size.and_then(|size| proved.tree(size)))
+            }
+            StretchQuery { remnant: Some(true), .. } => {
+                postcard::to_stdvec(&size.and_then(|size| proved.remnant(query.searched(), size)))
             }
             _ => postcard::to_stdvec(&stretch(&proved, query, hops)?),
         };
@@ -54,9 +61,8 @@ fn stretch(proved: &Proved, query: StretchQuery, hops: u8) -> Result<Stretch, Er
     let mut stretch = Stretch { history, hops, handovers, finality, page: None };
     let size = query.size.unwrap_or(stretch.tip().map_or(0, |tip| tip.verdict_count));
     if query.from < size && size <= proved.verdict_count() {
-        let furthest = query.from + StretchQuery::SEARCHED_VERDICTS;
         stretch.page = match query.until {
-            Some(until) => proved.first_page(query.from..until.min(furthest), size),
+            Some(_) => proved.first_page(query.searched(), size),
             None => Some(proved.page(query.from, size)?),
         };
     }

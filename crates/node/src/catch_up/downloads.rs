@@ -63,6 +63,8 @@ struct Download {
     tries: u32,
     next_try: Instant,
     refusals: u32,
+    /// The seats that have said that they lack it.
+    lacking: BTreeSet<ValidatorId>,
     race: Doubling,
     /// How often it has begun to go through all peers.
     rounds: u64,
@@ -152,6 +154,7 @@ impl Downloads {
             tries: 0,
             next_try: now,
             refusals: 0,
+            lacking: BTreeSet::new(),
             rounds: 0,
             race: Doubling::new(self.patience, now),
         };
@@ -246,6 +249,12 @@ impl Downloads {
     /// The same, once every peer has had its turn.
     pub fn was_asked_of_all(&self, item: &Item, now: Instant) -> bool {
         self.seems_gone(item, now) && self.find(item).is_some_and(|download| download.rounds > 1)
+    }
+
+    /// The same, once a quorum with this node is known to lack it. Silence may be a full line.
+    pub fn is_lost(&self, item: &Item, now: Instant) -> bool {
+        self.was_asked_of_all(item, now)
+            && self.find(item).is_some_and(|it| it.lacking.len() + 1 >= self.seats.quorum())
     }
 
     /// On a thin link a page is a second's worth, so that trying another peer crowds it only briefly.
@@ -387,6 +396,7 @@ impl Downloads {
         let Some(piece) = answer.piece else {
             download.transfers.remove(position);
             download.refusals += 1;
+            download.lacking.extend(from.seat());
             self.refused_at = Some(now);
             if download.tries <= SINGLE_TRIES {
                 download.next_try = now;

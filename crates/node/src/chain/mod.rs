@@ -13,7 +13,9 @@ use crate::{NodeError, Settled, log_time::Drift};
 use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
-use lattice_protocol::{Checkpoint, Digest, Header, SnapshotParts, Verdict, Work, WorkProof};
+use lattice_protocol::{
+    Checkpoint, Digest, Header, SnapshotParts, Verdict, Work, WorkProof, merkle::Frontier,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,6 +34,14 @@ pub const UNSETTLED_STATES: usize = 32;
 pub struct Snapshot {
     pub batch: Batch,
     pub bytes: Bytes,
+}
+
+impl Snapshot {
+    pub fn verdicts(&self, now: Instant) -> Result<Frontier, NodeError> {
+        let state =
+            State::decode(self.batch.header, &self.bytes, now).ok_or(NodeError::Snapshot)?;
+        Ok(state.verdicts().clone())
+    }
 }
 
 /// The stakes and the counts of work that a snapshot's digest commits to.

@@ -204,8 +204,16 @@ async fn a_node_takes_the_history_for_lost_only_if_a_peer_lacks_it_too() {
 
 /// Nothing is left that shows the network's tree to begin with the backup's.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it stays behind")]
-async fn known_issue_a_backup_s_node_catches_up_though_all_hashes_after_it_are_lost() {
-    let (cluster, _) = restored_from_a_backup(BOTH, 10_000, 7).await;
-    assert!(cluster.node(0).is_ready(), "it stays behind");
+async fn a_backup_s_node_catches_up_though_all_hashes_after_it_are_lost() {
+    for rounds in [2, 7] {
+        let (mut cluster, newer) = restored_from_a_backup(BOTH, 10_000, rounds).await;
+        assert!(cluster.node(0).is_ready(), "it stays behind, after {rounds} rounds");
+        cluster.kill(0);
+        cluster.start(0, None);
+        cluster.produce(2).await;
+        pass(30).await;
+        for node in 0..4 {
+            assert_eq!(unproved(&cluster, node), Vec::from_iter(newer.clone()), "node {node}");
+        }
+    }
 }

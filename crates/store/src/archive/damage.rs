@@ -13,9 +13,18 @@ pub enum Part {
     Index,
     Listing(u64),
     Verdict(u64),
+    /// Its listing, or one on its way to the root, is whole and may be another history's.
+    Untied(u64),
 }
 
 impl Part {
+    pub fn sequence(self) -> Option<u64> {
+        match self {
+            Self::Index => None,
+            Self::Listing(at) | Self::Verdict(at) | Self::Untied(at) => Some(at),
+        }
+    }
+
     pub fn error(self) -> StoreError {
         match self {
             Self::Index => StoreError::corrupt(DataFile::Index, "it is being rebuilt"),
@@ -26,6 +35,10 @@ impl Part {
             Self::Verdict(sequence) => StoreError::corrupt(
                 DataFile::Verdicts,
                 format!("verdict {sequence} does not match its hash"),
+            ),
+            Self::Untied(sequence) => StoreError::corrupt(
+                DataFile::Tree,
+                format!("it does not prove verdict {sequence}, and may be another history's"),
             ),
         }
     }
@@ -72,10 +85,7 @@ impl Damage {
     /// From the first damaged verdict to past the last, which is unknown once some are forgotten.
     pub fn span(&self) -> Option<Range<u64>> {
         let parts = &self.0.lock().parts;
-        let sequences = parts.iter().filter_map(|part| match part {
-            Part::Index => None,
-            Part::Listing(at) | Part::Verdict(at) => Some(*at),
-        });
+        let sequences = parts.iter().filter_map(|part| part.sequence());
         let span = sequences.clone().min()?..sequences.max()? + 1;
         Some(if parts.len() < REMEMBERED_PARTS { span } else { 0..u64::MAX })
     }

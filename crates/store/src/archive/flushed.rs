@@ -6,6 +6,7 @@ use super::{
     index::{Checkpoint, Index},
     packing::{pack, unpack},
     receipts::Receipt,
+    ties::Tied,
     tree::{Listing, ShardSlot, Tree, last_leaf},
     verdicts::{Verdicts, next_page},
 };
@@ -31,6 +32,10 @@ impl Row {
         let encoded = pack(verdict);
         let listing = Listing::new(verdict, 0..encoded.len() as u64, frontier);
         Self { listing, encoded: encoded.into(), receipts: None }
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        unpack(&self.encoded).expect("it was packed here").0
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -62,8 +67,7 @@ pub struct Flushed {
     pub(super) beyond_rebuilding: Mutex<Range<u64>>,
     /// Runs of verdicts that were put back in their places since the opening.
     pub(super) mended: Mutex<Vec<Range<u64>>>,
-    /// The journal has vouched for the hashes of this many first listings.
-    pub(super) confirmed: Mutex<u64>,
+    pub(super) tied: Tied,
     /// The folder was written before there was a tree file.
     pub(super) is_new_to_tree: bool,
 }
@@ -88,7 +92,7 @@ impl Flushed {
             checkpoint.end = checkpoint.end.max(verdicts.len()?);
         }
         let (index, checkpoint) = (RwLock::new(index), Mutex::new(checkpoint));
-        let (beyond_rebuilding, mended, confirmed) = <_>::default();
+        let (beyond_rebuilding, mended, tied) = <_>::default();
         Ok(Self {
             verdicts,
             tree,
@@ -97,7 +101,7 @@ impl Flushed {
             damage,
             beyond_rebuilding,
             mended,
-            confirmed,
+            tied,
             is_new_to_tree,
         })
     }
@@ -209,18 +213,25 @@ impl Flushed {
         self.tree.listing(sequence).ok_or_else(|| self.damage.note(Part::Listing(sequence)))
     }
 
+    /// As it is stored, which does not show that it is this history's.
     pub fn hash(&self, subtree: Subtree) -> Result<Digest, StoreError> {
         let listed = || Ok(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)]);
-        let stored = self.hash_in_hole(subtree).unwrap_or_else(listed);
-        stored.or_else(|error| self.spare_hash(subtree).ok_or(error))
+        let spare = self.spare_hash(subtree).map(Ok);
+        spare.or_else(|| self.hash_in_hole(subtree)).unwrap_or_else(listed)
     }
 
-    /// A verdict that matches its leaf, and the size of its encoding.
-    pub fn read(&self, sequence: u64) -> Result<(Verdict, usize), StoreError> {
+    /// A verdict whose leaf is tied, and the size of its encoding.
+    pub fn read(&self, index: u64) -> Result<(Verdict, usize), StoreError> {
+        let (verdict, size, leaf) = self.read_untied(index)?;
+        self.ensure_tied(Subtree { level: 0, index }, leaf).map(|()| (verdict, size))
+    }
+
+    /// The same for one that only matches its leaf, which comes last.
+    pub fn read_untied(&self, sequence: u64) -> Result<(Verdict, usize, Digest), StoreError> {
         let Listing { place, hashes, .. } = self.listing(sequence)?;
         let read = self.verdicts.bytes(&place).and_then(|encoded| {
             let (verdict, _) = unpack(&encoded).ok()?;
-            (verdict.leaf() == hashes[0]).then_some((verdict, encoded.len()))
+            (verdict.leaf() == hashes[0]).then_some((verdict, encoded.len(), hashes[0]))
         });
         read.ok_or_else(|| self.damage.note(Part::Verdict(sequence)))
     }
@@ -300,11 +311,8 @@ impl Flushed {
 /// were holes count as damage from here on.
 pub(super) fn checkpoint_of(tree: &Tree, verdicts: &Verdicts) -> Result<Checkpoint, StoreError> {
     let Some(last) = tree.last()? else { return Ok(Checkpoint::default()) };
-    let stored = |subtree: Subtree| {
-        let listing = tree.listing(last_leaf(subtree)).ok_or(())?;
-        Ok::<_, ()>(listing.hashes[usize::from(subtree.level)])
-    };
-    let frontier = Frontier::load(last.sequence + 1, stored).unwrap_or_default();
+    let frontier =
+        Frontier::load(last.sequence + 1, |at| tree.hash(at).ok_or(())).unwrap_or_default();
     let (end, unchecked) =
         (verdicts.len()?.max(tree.end_of(0..last.sequence + 1)), 0..frontier.size());
     Ok(Checkpoint { frontier, end, unchecked, ..Checkpoint::default() })

@@ -1,100 +1,108 @@
-//! Single files from a backup of another history. Their checksums are sound, so only the other files, or
-//! a peer's proof, can show that they would deny verdicts or give the wrong ones.
+//! Every read is tied to the checkpoint, and every 404 rests on it. But its index may be from a backup
+//! of another history, so a start ties it to the journal's tree in turn.
 
 use super::{
     damage::Part,
-    flushed::{Flushed, checkpoint_of},
-    tree::{last_leaf, root_mark},
+    flushed::Flushed,
+    index::Checkpoint,
+    tree::{first_leaf, last_leaf, root_mark},
 };
 use crate::StoreError;
 use lattice_protocol::{
     Digest,
-    merkle::{Frontier, Subtree},
+    merkle::{Frontier, Subtree, parent},
 };
 
-/// Two histories hardly ever end in so many verdicts on the same blocks in the same order.
-const COMPARED_LISTINGS: u64 = 4096;
-
-fn first_leaf(subtree: Subtree) -> u64 {
-    subtree.index << subtree.level
+/// Why the shorter of two trees is not shown to begin the longer.
+struct Doubt {
+    /// This many first verdicts are the same in both.
+    shared: u64,
+    /// Otherwise the hashes between the two lead elsewhere.
+    are_hashes_lost: bool,
 }
 
 impl Flushed {
-    /// `promised` is the journal's tree, which decides between the index and the tree file.
-    pub(super) fn drop_foreign_files(&self, promised: &Frontier) -> Result<(), StoreError> {
-        let indexed = self.frontier();
-        *self.confirmed.lock() = self.confirmed_of(promised);
-        let is_tree_proved = self.ends_as(promised) && self.first_contradicted(promised).is_none();
-        let is_index_contradicted = self.first_contradicted(&indexed);
-        if is_tree_proved {
-            // What lies past the journal's may be a torn flush.
-            let is_covered = |it: Subtree| last_leaf(it) < promised.size();
-            if is_index_contradicted.is_some_and(is_covered)
-                || (!self.ends_as(&indexed) && self.denies_listings_before(promised.size()))
-            {
-                self.damage.note(Part::Index);
-                self.replace_index(checkpoint_of(&self.tree, &self.verdicts)?)?;
-            }
-        } else if !self.ends_as(&indexed) {
-            let listed = self.tree.last()?.map_or(0, |last| last.sequence + 1);
-            if (is_index_contradicted.is_some() && self.first_contradicted(promised).is_some())
-                || self.denies_listings_before(listed)
-            {
-                self.tree.cut(self.confirmed_of(&indexed).max(*self.confirmed.lock()))?;
-            }
+    /// Disowns the checkpoint unless it begins `promised`, or `promised` begins it.
+    pub(super) fn tie_checkpoint_to(&self, promised: &Frontier) -> Result<(), StoreError> {
+        let may_be_damage = || {
+            self.len() > promised.size()
+                && self.doubt(promised).is_some_and(|it| it.are_hashes_lost)
+        };
+        if may_be_damage() {
+            self.repair_alone()?;
+        }
+        // A journal that has gone back must not cost verdicts which the folder has, and may have served.
+        // They are served again only under a certificate that has them.
+        let is_backed = || {
+            let last = self.tree.listing(self.len() - 1);
+            last.is_some_and(|it| it.root == root_mark(&self.frontier()))
+        };
+        if self.doubt(promised).is_none() || (may_be_damage() && is_backed()) {
+            return Ok(());
+        }
+        self.disown(promised)
+    }
+
+    /// Goes on from `own`, and keeps only what the checkpoint has about verdicts that are in that too.
+    /// No verdict's bytes are written over, and each listing counts again once it is tied.
+    pub fn disown(&self, own: &Frontier) -> Result<(), StoreError> {
+        let shared = self.doubt(own).map_or(own.size(), |it| it.shared);
+        let Checkpoint { mut holes, mut spare, mut vouchers, .. } = self.checkpoint.lock().clone();
+        spare.extend(holes.iter().flat_map(|hole| hole.hashes()));
+        spare.retain(|&at, _| last_leaf(at) < shared);
+        holes.retain(|hole| hole.sequences().end <= shared);
+        vouchers.retain(|&count, _| count <= shared);
+        let (frontier, unchecked) = (own.clone(), 0..own.size());
+        let end = self.verdicts.len()?.max(self.tree.end_of(unchecked.clone()));
+        self.tied.forget();
+        *self.beyond_rebuilding.lock() = 0..0;
+        self.damage.note(Part::Index);
+        self.damage.clear(|part| part != Part::Index);
+        let others = Checkpoint::default();
+        self.replace_index(Checkpoint {
+            frontier,
+            end,
+            holes,
+            unchecked,
+            spare,
+            vouchers,
+            ..others
+        })
+    }
+
+    /// Beside a foreign `tree`, the node may still have its own `verdicts`, and perhaps their last copy.
+    pub(super) fn list_anew_if_contradicted(&self) -> Result<(), StoreError> {
+        let differs = |(at, hash)| self.tree.hash(at).is_some_and(|listed| listed != hash);
+        if self.frontier().subtrees().any(differs) && !self.list_from_verdicts(0..self.len())? {
+            self.suspect(0..self.len())?;
         }
         Ok(())
     }
 
-    /// `proved` is the start of this archive's tree. Listings that lead elsewhere count as damage from
-    /// here on. Their verdicts stay in the file, and those that are true are taken from there again.
-    pub(super) fn drop_foreign_listings(&self, proved: &Frontier) -> Result<(), StoreError> {
-        let Some(contradicted) = self.first_contradicted(proved) else { return Ok(()) };
-        let foreign = first_leaf(contradicted).max(*self.confirmed.lock())..proved.size();
-        if foreign.is_empty() {
-            return Ok(());
-        }
-        self.suspect(foreign.clone())?;
-        self.tree.erase(foreign.clone())?;
-        self.damage.note(Part::Listing(foreign.start));
-        // It may have been made from them.
-        let checkpoint = self.checkpoint.lock().clone();
-        self.replace_index(checkpoint)
-    }
-
-    fn listed_hash(&self, subtree: Subtree) -> Option<Digest> {
-        Some(self.tree.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
-    }
-
-    fn first_contradicted(&self, tree: &Frontier) -> Option<Subtree> {
-        let differs =
-            |&(at, hash): &(Subtree, Digest)| self.listed_hash(at).is_some_and(|it| it != hash);
-        tree.subtrees().filter(differs).map(|(at, _)| at).min_by_key(|&at| first_leaf(at))
-    }
-
-    /// How many of its first verdicts the tree file has the hashes of.
-    fn confirmed_of(&self, tree: &Frontier) -> u64 {
-        let others = tree.subtrees().filter(|&(at, hash)| self.listed_hash(at) != Some(hash));
-        others.map(|(at, _)| first_leaf(at)).min().unwrap_or(tree.size())
-    }
-
-    fn ends_as(&self, tree: &Frontier) -> bool {
-        let last = tree.size().checked_sub(1).and_then(|last| self.tree.listing(last));
-        last.is_some_and(|it| it.root == root_mark(tree))
-    }
-
-    /// Whether the index has other blocks than the tree file, among the last verdicts before `end` that it
-    /// should have. Their hashes cannot be compared where one of the two ends much sooner.
-    fn denies_listings_before(&self, end: u64) -> bool {
-        let checkpoint = self.checkpoint.lock().clone();
-        let end = end.min(checkpoint.indexed);
-        let is_indexed = |at: &u64| {
-            !self.is_missing(*at) && !checkpoint.unlisted.iter().any(|gap| gap.contains(at))
+    fn doubt(&self, promised: &Frontier) -> Option<Doubt> {
+        let indexed = self.frontier();
+        let (short, long) = if indexed.size() < promised.size() {
+            (&indexed, promised)
+        } else {
+            (promised, &indexed)
         };
-        let compared = (end.saturating_sub(COMPARED_LISTINGS)..end).filter(is_indexed);
-        let index = self.index.read();
-        compared
-            .filter_map(|at| self.tree.listing(at))
-            .any(|it| index.sequence_of(it.key).is_ok_and(|found| found != Some(it.sequence)))
+        let mut peaks = long.subtrees().filter(|&(at, _)| first_leaf(at) < short.size());
+        peaks.find_map(|(at, hash)| {
+            let grown = self.grown_from(short, at);
+            let (shared, are_hashes_lost) = (first_leaf(at), grown.is_none());
+            (grown != Some(hash)).then_some(Doubt { shared, are_hashes_lost })
+        })
+    }
+
+    /// The hash of `at`, from the peaks of `start` and the stored hashes after those.
+    fn grown_from(&self, start: &Frontier, at: Subtree) -> Option<Digest> {
+        if first_leaf(at) >= start.size() {
+            return self.hash(at).ok();
+        }
+        let peak = start.subtrees().find(|(peak, _)| *peak == at);
+        let half = |nth| Subtree { level: at.level - 1, index: 2 * at.index + nth };
+        let joined =
+            || Some(parent(self.grown_from(start, half(0))?, self.grown_from(start, half(1))?));
+        peak.map(|(_, hash)| hash).or_else(joined)
     }
 }

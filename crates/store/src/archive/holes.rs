@@ -19,16 +19,18 @@ use std::{ops::Range, sync::Arc};
 pub struct Page {
     pub before: Frontier,
     pub verdicts: Vec<Verdict>,
+    /// Of that tree.
+    pub tree_size: u64,
     /// The audit path of the last verdict.
     pub path: Vec<Digest>,
 }
 
 impl Page {
-    /// What its path reveals of the tree of `size` in which it is proved.
-    pub fn hashes_onward(&self, size: u64) -> Vec<(Subtree, Digest)> {
+    /// What its path reveals of the tree in which it is proved.
+    pub fn hashes_onward(&self) -> Vec<(Subtree, Digest)> {
         let on_path = |last: &Verdict| {
             let index = self.before.size() + self.verdicts.len() as u64 - 1;
-            merkle::subtrees_on(&self.path, last.leaf(), index, size)
+            merkle::subtrees_on(&self.path, last.leaf(), index, self.tree_size)
         };
         self.verdicts.last().map(on_path).unwrap_or_default()
     }
@@ -52,7 +54,7 @@ impl Hole {
         Lack { sequences: self.sequences(), tree_size: self.end.size(), root: self.end.root() }
     }
 
-    fn hashes(&self) -> impl Iterator<Item = (Subtree, Digest)> {
+    pub fn hashes(&self) -> impl Iterator<Item = (Subtree, Digest)> {
         self.end.subtrees().chain(self.path.iter().copied())
     }
 
@@ -107,7 +109,8 @@ impl Flushed {
         let start = checkpoint.frontier.size();
         self.tree.cut(start)?;
         checkpoint.holes.push(Hole { start, end: tree.clone(), path: Vec::new() });
-        checkpoint.frontier = tree.clone();
+        let earlier = std::mem::replace(&mut checkpoint.frontier, tree.clone());
+        checkpoint.keep_spare(earlier.subtrees(), &self.tree);
         checkpoint.note_indexed(start..tree.size());
         self.commit_rows(rows, &listings, checkpoint)
     }
@@ -132,14 +135,14 @@ impl Flushed {
         checkpoint.holes.retain(|hole| !hole.sequences().is_empty());
         let listings = self.write_rows(rows.iter(), &mut checkpoint.end)?;
         checkpoint.keep_spare(hole.hashes(), &self.tree);
-        self.commit(&listings, checkpoint)
+        self.commit(&listings, checkpoint).and_then(|()| self.review_vouchers())
     }
 
     pub fn fill(&self, pages: Vec<Page>) -> Result<(), StoreError> {
         let mut checkpoint = self.checkpoint.lock().clone();
         let Checkpoint { holes, end, .. } = &mut checkpoint;
         let (Some(hole), mut rows) = (holes.last_mut(), Vec::new()) else { return Ok(()) };
-        for Page { before: mut tree, verdicts, path } in pages {
+        for Page { before: mut tree, verdicts, path, .. } in pages {
             if tree.size() != hole.start {
                 return Err(StoreError::Gap { offered: tree.size(), held: hole.start });
             }
@@ -153,6 +156,6 @@ impl Flushed {
         if holes.is_empty() {
             tracing::info!("fetched the last of the old verdicts");
         }
-        self.commit(&listings, checkpoint)
+        self.commit(&listings, checkpoint).and_then(|()| self.review_vouchers())
     }
 }

@@ -121,6 +121,6 @@ impl ProvedPage {
         rest.iter().for_each(|verdict| tree.push(verdict.leaf(), |_, _| {}));
         let is_proved =
             tree.size() < sequences.end && tree.continues_to(last.leaf(), &path, size, root);
-        is_proved.then_some(Page { before, verdicts, path })
+        is_proved.then_some(Page { before, verdicts, tree_size: size, path })
     }
 }

@@ -28,20 +28,22 @@ impl Archive {
         finality: Option<Finality>,
         most_bytes: usize,
     ) -> Option<Remnant> {
+        // The asker may have the hashes that tie what this archive cannot.
+        let untied = |at| Some(self.0.flushed.read_untied(at).ok()?.0);
+        let read = |at| self.unflushed(at).map(|row| row.verdict()).or_else(|| untied(at));
         let reach = size.min(self.len());
         let mut held = sequences.start..sequences.end.min(reach);
         // These come first, since an asker that refuses a certificate would never get past it.
-        let is_provable = |&at: &u64| self.path(at, size).is_ok() && self.read(at).is_ok();
+        let is_provable = |&at: &u64| self.path(at, size).is_ok() && read(at).is_some();
         let start = held.clone().find(is_provable);
-        let start = start.or_else(|| held.find(|&at| self.read(at).is_ok()))?;
+        let start = start.or_else(|| held.find(|&at| read(at).is_some()))?;
         let vouched = finality.into_iter().chain(self.vouchers());
         let trees = [(size, None)]
             .into_iter()
             .chain(vouched.map(|it| (it.header.verdict_count, Some(it))))
             .chain([(reach, None), (self.0.flushed.held_from(start).end, None)]);
         trees.filter(|(size, _)| *size <= reach).find_map(|tree| {
-            let (read, hash) = (|at| Some(self.read(at).ok()?.0), |at| self.hash(at).ok());
-            Remnant::of(start..sequences.end, tree, most_bytes, read, hash)
+            Remnant::of(start..sequences.end, tree, most_bytes, read, |at| self.hash(at).ok())
         })
     }
 

@@ -11,7 +11,10 @@ use super::{
     verdicts::next_page,
 };
 use crate::StoreError;
-use lattice_protocol::{Digest, Verdict, merkle::Frontier};
+use lattice_protocol::{
+    Digest, Verdict,
+    merkle::{Frontier, Subtree},
+};
 use std::ops::Range;
 
 /// Damage to a verdict seldom ends with it, and each fetch costs syncs, so it takes a whole page.
@@ -27,7 +30,7 @@ pub struct Lack {
 
 impl Flushed {
     pub fn resume(&self, promised: &Frontier) -> Result<(), StoreError> {
-        self.drop_foreign_files(promised)?;
+        self.tie_checkpoint_to(promised)?;
         let found = self.checkpoint.lock().clone();
         let unlisted = found.frontier.size()..promised.size();
         if !unlisted.is_empty() {
@@ -39,6 +42,7 @@ impl Flushed {
                 self.rebuild(unlisted.clone())?;
             }
         }
+        self.list_anew_if_contradicted()?;
         // A file that was cut short shows at its end, but only until the next flush.
         let last = self.len().checked_sub(1).map(|last| self.read(last));
         let end = self.checkpoint.lock().end;
@@ -47,11 +51,7 @@ impl Flushed {
         }
         // A crash may have come between a repair and its indexing.
         self.index_relisted(0..self.len())?;
-        let state = || (self.checkpoint.lock().indexed, self.damage.parts());
-        let mut before = None;
-        while before.replace(state()) != before {
-            self.repair()?;
-        }
+        self.repair_alone()?;
         let later_end = |end: u64, sequence| Some(end.max(self.tree.listing(sequence)?.place.end));
         if !unlisted.is_empty()
             && let Some(end) = unlisted.into_iter().try_fold(found.end, later_end)
@@ -62,14 +62,25 @@ impl Flushed {
         Ok(())
     }
 
+    /// As far as it needs no peer.
+    pub(super) fn repair_alone(&self) -> Result<(), StoreError> {
+        let state = || (self.checkpoint.lock().indexed, self.damage.parts());
+        let mut before = None;
+        while before.replace(state()) != before {
+            self.repair()?;
+        }
+        Ok(())
+    }
+
     pub fn repair(&self) -> Result<Option<Lack>, StoreError> {
         self.extend_index()?;
+        self.index_newly_tied()?;
         if self.damage.span().is_none() {
             self.check_suspects()?;
         }
         let sequences = match self.damage.parts().into_iter().find(|&part| part != Part::Index) {
             Some(Part::Listing(sequence)) => self.repair_listings(sequence)?,
-            Some(Part::Verdict(sequence)) => self.lacked_around(sequence),
+            Some(Part::Verdict(sequence) | Part::Untied(sequence)) => self.lacked_around(sequence),
             _ => None,
         };
         let Some(sequences) = sequences else { return Ok(None) };
@@ -110,10 +121,19 @@ impl Flushed {
         Ok(None)
     }
 
-    /// Lists `run` again from the verdicts, if they lead to the root that was recorded after it.
     fn rebuild(&self, run: Range<u64>) -> Result<(), StoreError> {
         // If an earlier listing is damaged, that is now noted and comes first.
-        let Ok(before) = Frontier::load(run.start, |at| self.hash(at)) else { return Ok(()) };
+        let may_begin = Frontier::load(run.start, |at| self.hash(at)).is_ok();
+        if may_begin && !self.list_from_verdicts(run.clone())? {
+            self.damage.note(Part::Listing(run.start));
+            *self.beyond_rebuilding.lock() = run;
+        }
+        Ok(())
+    }
+
+    /// Lists `run` again, if its verdicts lead to the root that was recorded after it.
+    pub(super) fn list_from_verdicts(&self, run: Range<u64>) -> Result<bool, StoreError> {
+        let Ok(before) = Frontier::load(run.start, |at| self.hash(at)) else { return Ok(false) };
         let (mut tree, len) = (before.clone(), self.searchable()?);
         self.search(run.clone(), len).for_each(|(verdict, _)| tree.push(verdict.leaf(), |_, _| {}));
         let is_held = run.end < self.held_around(run.start).end;
@@ -125,9 +145,7 @@ impl Flushed {
             None => tree == self.frontier(),
         };
         if !is_proved {
-            self.damage.note(Part::Listing(run.start));
-            *self.beyond_rebuilding.lock() = run;
-            return Ok(());
+            return Ok(false);
         }
         let mut tree = before;
         let found = self.search(run.clone(), len);
@@ -138,7 +156,7 @@ impl Flushed {
         }
         self.tree.sync()?;
         self.damage.clear(|part| matches!(part, Part::Listing(at) if run.contains(&at)));
-        self.index_relisted(run)
+        self.index_relisted(run).map(|()| true)
     }
 
     /// Whatever lies further in the file is a torn write, which the next one overwrites.
@@ -198,15 +216,34 @@ impl Flushed {
         self.mended.lock().iter().any(|run| run.contains(&sequence))
     }
 
-    pub fn restore(&self, mut tree: Frontier, verdicts: &[Verdict]) -> Result<(), StoreError> {
-        self.drop_foreign_listings(&tree)?;
+    /// Keeps those of these proved hashes that the tree file lacks or contradicts.
+    pub(super) fn keep_proved(
+        &self,
+        hashes: impl IntoIterator<Item = (Subtree, Digest)>,
+    ) -> Result<(), StoreError> {
+        let mut checkpoint = self.checkpoint.lock().clone();
+        checkpoint.keep_spare(hashes, &self.tree);
+        if checkpoint.spare != self.checkpoint.lock().spare {
+            self.commit(&[], checkpoint)?;
+            self.review_vouchers()?;
+        }
+        Ok(())
+    }
+
+    /// The hashes that tie these verdicts are kept already.
+    pub(super) fn restore(
+        &self,
+        mut tree: Frontier,
+        verdicts: &[Verdict],
+    ) -> Result<(), StoreError> {
         let (start, checkpoint) = (tree.size(), self.checkpoint.lock().clone());
         let (len, mut end) = (self.searchable()?, checkpoint.end);
         let (mut after, mut rows, mut has_mended) = (self.end_before(start), Vec::new(), false);
         for verdict in verdicts.iter().take(self.len().saturating_sub(start) as usize) {
             let (mut row, sequence) = (Row::new(verdict, &mut tree), verdict.sequence);
             let found = || self.verdicts.search(sequence, after?, len).map(|found| found.1);
-            let listed = self.tree.listing(sequence).map(|sound| sound.place);
+            let is_own = |it: &Listing| it.hashes[0] == row.listing.hashes[0];
+            let listed = self.tree.listing(sequence).filter(is_own).map(|sound| sound.place);
             // What a search finds is a guess, which may reach into a sound verdict.
             let may_write = listed.is_some() && !self.was_mended(sequence);
             let place = listed.or_else(found).filter(|place| place.end <= checkpoint.end);
@@ -236,6 +273,7 @@ impl Flushed {
         let listings = Vec::from_iter(rows.into_iter().map(|row| row.listing));
         self.tree.write(&listings)?;
         self.tree.sync()?;
+        self.review_vouchers()?;
 
         let restored = start..tree.size();
         let mut beyond = self.beyond_rebuilding.lock();
@@ -246,9 +284,7 @@ impl Flushed {
         if restored.end < self.len() {
             _ = self.read(restored.end);
         }
-        self.damage.clear(
-            |part| matches!(part, Part::Listing(at) | Part::Verdict(at) if restored.contains(&at)),
-        );
+        self.damage.clear(|part| part.sequence().is_some_and(|at| restored.contains(&at)));
         self.index_relisted(restored)
     }
 

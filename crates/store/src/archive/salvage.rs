@@ -1,6 +1,6 @@
 //! Takes back verdicts in any order, so that one which is lost everywhere costs no other.
 
-use super::{Archive, Lack, Page, Remnant, flushed::Flushed};
+use super::{Archive, Lack, Page, Remnant, flushed::Flushed, tree::first_leaf};
 use crate::StoreError;
 use lattice_protocol::{
     Digest, Finality, Verdict,
@@ -23,15 +23,13 @@ struct Salvaged {
 }
 
 impl Archive {
-    /// The next run of verdicts from `from` that are skipped or damaged. An empty one says where to
+    /// The next run of verdicts from `from` that are skipped, damaged or not tied. An empty one says where to
     /// look on, and `None` that no more can follow.
     pub fn lacking_from(&self, from: u64) -> Option<Lack> {
         let flushed = &self.0.flushed;
         let checkpoint = flushed.checkpoint.lock().clone();
-        let unlisted = checkpoint.unlisted.iter();
-        let bordered = unlisted.clone().map(|gap| gap.start.saturating_sub(1)..gap.end + 1);
         let holes = checkpoint.holes.iter().map(|it| it.sequences());
-        let doubtful = holes.chain([checkpoint.unchecked]).chain(bordered);
+        let doubtful = holes.chain([checkpoint.unchecked]).chain(checkpoint.unlisted);
         let from = doubtful.filter(|it| it.end > from).map(|it| it.start.max(from)).min();
         let (tree_size, root) = (checkpoint.frontier.size(), checkpoint.frontier.root());
         let from = from.filter(|&it| it < tree_size)?;
@@ -39,13 +37,7 @@ impl Archive {
             let end = tree_size.min(from + SEARCHED_VERDICTS);
             (from..end).find(|&at| is_it(at)).unwrap_or(end)
         };
-        // Spare hashes go with a lost index. The proofs on either side of a gap have them all.
-        let is_unproved = |at| {
-            let mut sizes = [tree_size].into_iter().chain(checkpoint.vouchers.keys().copied());
-            unlisted.clone().any(|gap| gap.start == at + 1 || gap.end == at)
-                && sizes.all(|size| self.path(at, size).is_err())
-        };
-        let is_lacked = |at| flushed.read(at).is_err() || is_unproved(at);
+        let is_lacked = |at| flushed.read(at).is_err();
         let start = first(from, &is_lacked);
         let is_skipped = flushed.is_missing(start);
         let end = first(start, &|at| flushed.is_missing(at) != is_skipped || !is_lacked(at));
@@ -74,6 +66,7 @@ impl Archive {
         checkpoint.keep_spare(hashes.into_iter().chain(before.subtrees()), &flushed.tree);
         checkpoint.vouchers.extend(voucher.map(|it| (it.header.verdict_count, it)));
         flushed.commit(&[], checkpoint)?;
+        flushed.review_vouchers()?;
         match is_skipped {
             true => flushed.fill_within(before, &verdicts)?,
             false => flushed.restore(before, &verdicts)?,
@@ -90,7 +83,7 @@ impl Flushed {
         is_final: impl Fn(&Finality) -> bool,
     ) -> Option<Salvaged> {
         let start = page.verdicts.first()?.sequence;
-        let is_shaped = tree.peaks().len() == tree.size().count_ones() as usize;
+        let is_shaped = tree.is(tree.size(), tree.root());
         if !is_shaped || tree.size() > lack.tree_size || !lack.sequences.contains(&start) {
             return None;
         }
@@ -100,7 +93,7 @@ impl Flushed {
         for verdict in &page.verdicts {
             grown.push(verdict.leaf(), |subtree, hash| _ = given.insert(subtree, hash));
         }
-        let onward = page.hashes_onward(tree.size());
+        let onward = page.hashes_onward();
         given.extend(onward.iter().copied());
         let Page { before, mut verdicts, .. } = page;
 
@@ -112,6 +105,7 @@ impl Flushed {
             let mut claimed = given.clone().into_iter().chain(tree.subtrees());
             (it.header.verdict_count, it.header.verdict_root) == (tree.size(), tree.root())
                 && claimed.all(|(at, hash)| self.hash(at).ok().is_none_or(|own| own == hash))
+                && !verdicts.iter().any(|it| self.is_indexed_otherwise(it))
                 && is_final(it)
         };
         let is_all_tied = tied.as_ref().is_some_and(|(end, _)| *end == grown.size());
@@ -124,12 +118,20 @@ impl Flushed {
         Some(Salvaged { before, verdicts, hashes, voucher: None })
     }
 
+    /// An index outlasts the hashes, and so can tell a rival's verdict on another block.
+    fn is_indexed_otherwise(&self, verdict: &Verdict) -> bool {
+        let at = verdict.sequence;
+        let is_indexed = !self.is_missing(at) && self.checkpoint.lock().sharded_until(at) > at;
+        let indexed = self.index.read().sequence_of((verdict.shard, verdict.slot));
+        indexed.is_ok_and(|indexed| indexed.map_or(is_indexed, |indexed| indexed != at))
+    }
+
     /// If the `given` hashes of the verdicts up to `end` lead to the root, returns those on the way.
     fn tie(&self, end: u64, given: &Hashes, lack: &Lack) -> Option<Hashes> {
         let (last, &Lack { tree_size, root, .. }) = (end - 1, lack);
         let hash = |at: Subtree| {
             // Past `end`, a folder that was set aside may have others.
-            let own = (at.index << at.level >= end).then(|| self.hash(at).ok()).flatten();
+            let own = (first_leaf(at) >= end).then(|| self.hash(at).ok()).flatten();
             own.or(given.get(&at).copied()).ok_or(())
         };
         let leaf = hash(Subtree { level: 0, index: last }).ok()?;

@@ -2,12 +2,7 @@
 //! damage may have reached. Those are in the checkpoint, so that a restart does not forget them.
 
 use super::{
-    Archive,
-    damage::Part,
-    flushed::Flushed,
-    index::Checkpoint,
-    packing::unpack,
-    tree::{Tree, last_leaf},
+    Archive, damage::Part, flushed::Flushed, index::Checkpoint, packing::unpack, tree::Tree,
     verdicts::Verdicts,
 };
 use crate::{Disk, StoreError};
@@ -49,7 +44,7 @@ impl Unopened {
     }
 
     pub fn hash(&self, subtree: Subtree) -> Option<Digest> {
-        Some(self.0.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
+        self.0.hash(subtree)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Hashes that the tree file lacks, and that the checkpoint keeps in its place. Without them, verdicts
+//! Proved hashes that the tree file lacks or contradicts, and that the checkpoint keeps in its place. Without them, verdicts
 //! that are lost would take with them the proofs of those on either side, and of those to come.
 
 use super::{
@@ -12,10 +12,9 @@ impl Checkpoint {
     /// Keeps those that `tree` cannot give, of these and of the ones that it had.
     pub fn keep_spare(&mut self, hashes: impl IntoIterator<Item = (Subtree, Digest)>, tree: &Tree) {
         self.spare.extend(hashes);
-        self.spare.retain(|&subtree, _| {
-            let last = last_leaf(subtree);
-            self.holes.iter().any(|hole| hole.sequences().contains(&last))
-                || tree.listing(last).is_none()
+        self.spare.retain(|&subtree, hash| {
+            self.holes.iter().any(|hole| hole.sequences().contains(&last_leaf(subtree)))
+                || tree.hash(subtree) != Some(*hash)
         });
     }
 }

@@ -12,8 +12,6 @@ const FILE: DataFile = DataFile::Tree;
 /// All of a listing but its hashes.
 const FIXED_BYTES: u64 = 30;
 const HASH_BYTES: u64 = 32;
-/// In one write.
-const ERASED_BYTES: u64 = 1 << 20;
 
 pub type ShardSlot = (u16, u32);
 pub type RootMark = [u8; 8];
@@ -32,6 +30,10 @@ pub struct Listing {
 
 pub fn root_mark(frontier: &Frontier) -> RootMark {
     *frontier.root().0.first_chunk().expect("a digest is longer")
+}
+
+pub fn first_leaf(subtree: Subtree) -> u64 {
+    subtree.index << subtree.level
 }
 
 /// The verdict with which a subtree is stored: the one that completes it.
@@ -100,6 +102,10 @@ impl Tree {
         Listing::decode(sequence, &bytes)
     }
 
+    pub fn hash(&self, subtree: Subtree) -> Option<Digest> {
+        Some(self.listing(last_leaf(subtree))?.hashes[usize::from(subtree.level)])
+    }
+
     pub fn last(&self) -> Result<Option<Listing>, StoreError> {
         let bytes = self.0.len(FILE).map_err(StoreError::io(FILE))?;
         let at_most = (bytes + HASH_BYTES * u64::from(u64::BITS)) / (FIXED_BYTES + 2 * HASH_BYTES);
@@ -117,16 +123,6 @@ impl Tree {
         let mut bytes = Vec::new();
         listings.iter().for_each(|listing| listing.encode(&mut bytes));
         self.0.write_at(FILE, offset(first.sequence), &bytes).map_err(StoreError::io(FILE))
-    }
-
-    /// Durably, so that they count as damaged.
-    pub fn erase(&self, sequences: Range<u64>) -> Result<(), StoreError> {
-        let bytes = offset(sequences.start)..offset(sequences.end);
-        for start in bytes.clone().step_by(ERASED_BYTES as usize) {
-            let zeros = vec![0; ERASED_BYTES.min(bytes.end - start) as usize];
-            self.0.write_at(FILE, start, &zeros).map_err(StoreError::io(FILE))?;
-        }
-        self.sync()
     }
 
     /// Drops listings from `count` on, which a torn flush left.

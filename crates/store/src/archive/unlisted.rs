@@ -1,4 +1,4 @@
-//! Indexes past listings that are lost, so that those hide no other verdict.
+//! Indexes past listings that are lost or not tied, so that those neither hide nor deny a verdict.
 
 use super::{damage::Part, flushed::Flushed, index::Checkpoint, tree::Listing};
 use crate::StoreError;
@@ -36,7 +36,7 @@ impl Checkpoint {
 
 impl Flushed {
     fn listings(&self, run: Range<u64>) -> Vec<Listing> {
-        run.filter_map(|at| self.tree.listing(at)).collect()
+        run.filter_map(|at| self.tied_listing(at)).collect()
     }
 
     /// One step, from the verdict `first`.
@@ -49,7 +49,7 @@ impl Flushed {
         self.commit(&listings, checkpoint).map(|()| self.report_unlisted())
     }
 
-    /// Indexes those `among` these that were passed over, and have their listings again.
+    /// Indexes those `among` these that were passed over, and have tied listings again.
     pub(super) fn index_relisted(&self, among: Range<u64>) -> Result<(), StoreError> {
         let gaps = self.checkpoint.lock().unlisted.clone();
         for gap in gaps.iter().map(|it| it.start.max(among.start)..it.end.min(among.end)) {
@@ -67,8 +67,22 @@ impl Flushed {
         Ok(())
     }
 
+    /// One step for the listings that others' hashes have tied since they were noted.
+    pub(super) fn index_newly_tied(&self) -> Result<(), StoreError> {
+        let is_tied = |at| self.tied_listing(at).is_some();
+        let mut tied = self.damage.parts();
+        tied.retain(|&part| matches!(part, Part::Untied(at) if is_tied(at)));
+        self.damage.clear(|part| tied.contains(&part));
+        let gaps = self.checkpoint.lock().unlisted.clone();
+        let mut starts = gaps.into_iter().map(|gap| gap.start).filter(|&at| is_tied(at));
+        starts.try_for_each(|start| self.index_relisted(start..start + LISTINGS_A_STEP))
+    }
+
     fn report_unlisted(&self) {
         let gaps = self.checkpoint.lock().unlisted.clone();
-        gaps.iter().for_each(|gap| _ = self.damage.note(Part::Listing(gap.start)));
+        for Range { start, .. } in gaps {
+            let is_whole = self.tree.listing(start).is_some();
+            self.damage.note(if is_whole { Part::Untied(start) } else { Part::Listing(start) });
+        }
     }
 }

@@ -9,6 +9,13 @@ use std::{io, sync::Arc};
 const READINGS: usize = 5;
 
 impl Archive {
+    /// Before [`Self::skip_to`] a tree that no hash ties to this one: a certificate of the verdicts so
+    /// far, which is their proof from then on.
+    pub fn keep_voucher(&self, finality: Finality) {
+        let _flushing = self.0.flushing.lock();
+        self.0.flushed.checkpoint.lock().vouchers.insert(finality.header.verdict_count, finality);
+    }
+
     pub fn vouchers(&self) -> Vec<Finality> {
         self.0.flushed.checkpoint.lock().vouchers.values().cloned().collect()
     }

@@ -6,7 +6,7 @@ use crate::{
     open, refusal, verdict, verdicts,
 };
 use lattice_protocol::{Header, Verdict, merkle::Frontier};
-use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Store, StoreError};
+use lattice_store::{Archive, DataFile, Disk, Lack, MemoryDisk, Page, Store, StoreError};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -163,9 +163,19 @@ fn garble(disk: &MemoryDisk, file: DataFile, page: u64, rng: &mut ChaCha8Rng) {
     disk.write_at(file, page * PAGE, &bytes).unwrap();
 }
 
+/// Up to `most` of its first verdicts, as a peer would prove them.
+pub fn page_for(lack: &Lack, most: u64) -> Page {
+    thread_local!(static PEER: Archive = open(&<_>::default()).unwrap().archive);
+    let peer = PEER.with(Archive::clone);
+    peer.append(&verdicts(peer.len()..lack.tree_size)).unwrap();
+    let Range { start, end } = lack.sequences;
+    let page = peer.proved_page(start..end.min(start + most), lack.tree_size, usize::MAX).unwrap();
+    page.check(start..end, lack.tree_size, lack.root).unwrap()
+}
+
 /// Reads everything as clients would, and repairs until all is served. Returns how many verdicts
 /// a peer had to supply.
-fn heal(archive: &Archive) -> u64 {
+pub fn heal(archive: &Archive) -> u64 {
     let (mut supplied, tree) = (0, frontier(archive.len()));
     for _ in 0..100 {
         for expected in verdicts(0..archive.len()) {
@@ -181,9 +191,9 @@ fn heal(archive: &Archive) -> u64 {
         }
         if let Some(lack) = archive.repair().unwrap() {
             assert_eq!(lack.root, frontier(lack.tree_size).root());
-            let page = lack.sequences.start..lack.sequences.end.min(lack.sequences.start + 40);
-            supplied += page.end - page.start;
-            archive.restore(frontier(page.start), &verdicts(page)).unwrap();
+            let page = page_for(&lack, 40);
+            supplied += page.verdicts.len() as u64;
+            archive.restore(page).unwrap();
         }
     }
     panic!("still damaged: {:?}", archive.damage());
@@ -379,6 +389,12 @@ fn on_the_same_blocks(at: u64) -> Verdict {
     Verdict { closed_us: verdict(at).closed_us + 1, ..verdict(at) }
 }
 
+fn copy(file: DataFile, from: &MemoryDisk, to: &MemoryDisk) {
+    let mut bytes = vec![0; from.len(file).unwrap() as usize];
+    from.read_at(file, 0, &mut bytes).unwrap();
+    to.set_len(file, 0).and_then(|()| to.write_at(file, 0, &bytes)).unwrap();
+}
+
 /// With `files` from a history that has the `given_up` verdicts, after the same first ones.
 fn with_files_of(
     files: &[DataFile],
@@ -390,11 +406,7 @@ fn with_files_of(
     let all = (0..given_up.start).map(verdict).chain(given_up.map(rival));
     archive.append(&Vec::from_iter(all)).unwrap();
     archive.flush().unwrap();
-    for &file in files {
-        let mut bytes = vec![0; other.len(file).unwrap() as usize];
-        other.read_at(file, 0, &mut bytes).unwrap();
-        disk.set_len(file, 0).and_then(|()| disk.write_at(file, 0, &bytes)).unwrap();
-    }
+    files.iter().for_each(|&file| copy(file, &other, &disk));
     Arc::new(disk)
 }
 
@@ -437,8 +449,8 @@ fn those_that_look_like_an_older_backup_go_with_a_peer_s_first_proof() {
         {
             let disk = with_files_of(files, given_up, rival);
             let mut archive = resumed(&disk, &frontier(HELD));
-            let start = archive.repair().unwrap().expect("it lacks the later ones").sequences.start;
-            archive.restore(frontier(start), &verdicts(start..start + 1)).unwrap();
+            let lack = archive.repair().unwrap().expect("it lacks the later ones");
+            archive.restore(page_for(&lack, 1)).unwrap();
             let disk = if restarts { Arc::new(disk.copy()) } else { disk };
             if restarts {
                 archive = resumed(&disk, &frontier(HELD));
@@ -448,24 +460,72 @@ fn those_that_look_like_an_older_backup_go_with_a_peer_s_first_proof() {
     }
 }
 
+/// Each of the three files is the node's own, missing, or from a history that was given up.
 #[test]
-#[should_panic(expected = "a verdict that was given up is served")]
-fn known_issue_nor_are_they_served_until_that_proof() {
-    let disk = with_files_of(&[DataFile::Tree, DataFile::Verdicts], 20..77, on_the_same_blocks);
-    let read = resumed(&disk, &frontier(HELD)).get(30).ok();
-    assert!(read.is_none_or(|it| it == Some(verdict(30))), "a verdict that was given up is served");
+fn no_mix_of_foreign_and_lost_files_serves_or_denies_a_verdict_wrongly_and_each_is_repaired() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let roots = Vec::from_iter((0..HELD).map(|size| frontier(size).root()));
+    for (mix, rival) in
+        (1..27).flat_map(|mix| [on_other_blocks, on_the_same_blocks].map(|it| (mix, it)))
+    {
+        let files_that_are = |kind| {
+            let kinds = ARCHIVE_FILES.into_iter().zip([mix % 3, mix / 3 % 3, mix / 9]);
+            Vec::from_iter(kinds.filter(|it| it.1 == kind).map(|it| it.0))
+        };
+        let start = rng.random_range(0..HELD);
+        for given_up in [20..21, 20..77, 20..HELD, 20..256, start..rng.random_range(start + 1..300)]
+        {
+            println!("{:?} with {given_up:?}, and no {:?}", files_that_are(1), files_that_are(2));
+            let disk = with_files_of(&files_that_are(1), given_up, rival);
+            files_that_are(2).into_iter().for_each(|file| disk.set_len(file, 0).unwrap());
+            let archive = resumed(&disk, &frontier(HELD));
+            for own in verdicts(0..HELD) {
+                let (at, shard) = (own.sequence, own.shard);
+                let reads = [archive.get(at), archive.find(shard, own.slot)];
+                assert!(reads.into_iter().flatten().all(|it| it.as_ref() == Some(&own)), "{at}");
+                assert!(
+                    archive.next_of_shard(shard, at..HELD).into_iter().all(|it| it == Some(at))
+                );
+                assert!(
+                    archive.frontier_at(at).into_iter().all(|it| it.root() == roots[at as usize])
+                );
+            }
+            assert_heals(&disk, &archive);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "a served verdict is denied")]
-fn known_issue_a_foreign_index_alone_denies_no_verdict() {
-    for len in [21, 77, HELD, 256] {
-        let disk = with_files_of(&[DataFile::Index], 20..len, on_other_blocks);
-        disk.set_len(DataFile::Tree, 0).and_then(|()| disk.set_len(DataFile::Verdicts, 0)).unwrap();
-        let archive = resumed(&disk, &frontier(HELD));
-        let is_denied = |it: &Verdict| matches!(archive.find(it.shard, it.slot), Ok(None));
-        assert!(!verdicts(0..HELD).iter().any(is_denied), "a served verdict is denied, of {len}");
+fn files_that_are_replaced_under_a_running_archive_give_no_wrong_verdict() {
+    let disk = Arc::new(archived_disk());
+    let archive = resumed(&disk, &frontier(HELD));
+    let files = [DataFile::Tree, DataFile::Verdicts];
+    let foreign = with_files_of(&files, 20..HELD, on_the_same_blocks);
+    assert_eq!(archive.get(30).unwrap(), Some(verdict(30)));
+    files.into_iter().for_each(|file| copy(file, &foreign, &disk));
+    assert!((20..HELD).all(|at| archive.get(at).is_err()));
+    assert_heals(&disk, &archive);
+}
+
+#[test]
+fn a_foreign_tree_alone_is_listed_anew_from_the_verdicts_without_a_peer() {
+    for files in [&[DataFile::Tree][..], &[DataFile::Tree, DataFile::Index]] {
+        let disk = with_files_of(files, 20..256, on_other_blocks);
+        assert_eq!(assert_heals(&disk, &resumed(&disk, &frontier(HELD))), 0);
     }
+}
+
+#[test]
+fn a_journal_that_has_gone_back_costs_no_verdict_though_the_hashes_between_are_damaged() {
+    let disk = archived_disk();
+    for sequence in [63, 127] {
+        for bytes in [verdict(sequence).leaf().0, verdict(sequence).digest.0] {
+            let (file, offset) = place_of(&disk, &bytes);
+            disk.write_at(file, offset, b"rot").unwrap();
+        }
+    }
+    let disk = Arc::new(disk);
+    assert_heals(&disk, &resumed(&disk, &frontier(40)));
 }
 
 #[test]

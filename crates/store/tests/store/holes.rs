@@ -2,6 +2,7 @@
 
 use crate::{
     archive::{assert_serves, frontier},
+    damage::page_for,
     open, verdict, verdicts,
 };
 use lattice_store::{Archive, DataFile, Disk, MemoryDisk, Page, StoreError};
@@ -17,6 +18,15 @@ pub fn whole() -> Archive {
     archive
 }
 
+/// As a node does, with the hashes that tie its verdicts to that tree.
+fn skip(archive: &Archive, peer: &Archive, size: u64) -> Result<(), StoreError> {
+    let (len, tree) = (archive.len(), frontier(size));
+    if len < size {
+        archive.keep_hashes(&peer.proved_leaf(len, size)?.check(len, size, tree.root()).unwrap().1);
+    }
+    archive.skip_to(&tree)
+}
+
 /// Fills in up to `most` verdicts, as a peer would prove them.
 pub fn fill(archive: &Archive, peer: &Archive, most: u64) -> Result<(), StoreError> {
     let Some(hole) = archive.newest_hole() else { return Ok(()) };
@@ -24,7 +34,12 @@ pub fn fill(archive: &Archive, peer: &Archive, most: u64) -> Result<(), StoreErr
     let Range { start, end } = hole.sequences;
     let end = end.min(start + most);
     let (before, path) = (peer.frontier_at(start)?, peer.path(end - 1, hole.tree_size)?);
-    archive.fill(vec![Page { before, verdicts: verdicts(start..end), path }])
+    archive.fill(vec![Page {
+        before,
+        verdicts: verdicts(start..end),
+        tree_size: hole.tree_size,
+        path,
+    }])
 }
 
 /// Each verdict is served or said to be missing, and none is denied. Returns how many are missing.
@@ -43,7 +58,7 @@ fn verdicts_on_both_sides_of_a_hole_are_proved_while_it_fills() {
     for (start, end) in [(0, 1), (0, 64), (0, 77), (1, 2), (5, 100), (32, 64), (37, 38), (63, 97)] {
         let archive = open(&Arc::new(MemoryDisk::new())).unwrap().archive;
         archive.append(&verdicts(0..start)).unwrap();
-        archive.skip_to(&frontier(end)).unwrap();
+        skip(&archive, &peer, end).unwrap();
         assert!(matches!(archive.find(9, 9), Err(StoreError::Missing)));
         archive.append(&verdicts(end..ALL)).unwrap();
         let tree = frontier(ALL);
@@ -62,8 +77,12 @@ fn verdicts_on_both_sides_of_a_hole_are_proved_while_it_fills() {
 fn a_page_that_does_not_begin_the_hole_is_refused() {
     let (peer, archive) = (whole(), open(&Arc::new(MemoryDisk::new())).unwrap().archive);
     archive.skip_to(&frontier(9)).unwrap();
-    let page =
-        Page { before: frontier(1), verdicts: verdicts(1..2), path: peer.path(1, 9).unwrap() };
+    let page = Page {
+        before: frontier(1),
+        verdicts: verdicts(1..2),
+        tree_size: 9,
+        path: peer.path(1, 9).unwrap(),
+    };
     assert!(matches!(archive.fill(vec![page]), Err(StoreError::Gap { offered: 1, held: 0 })));
     assert_eq!(archive.missing(), 9);
 }
@@ -74,7 +93,7 @@ fn work(archive: &Archive, peer: &Archive, rng: &mut ChaCha8Rng) -> Result<(), S
         let (len, step) = (archive.len(), rng.random_range(1..30));
         match rng.random_range(0..3) {
             0 => archive.append(&verdicts(len..ALL.min(len + step))).and_then(|()| archive.flush()),
-            1 => archive.skip_to(&frontier(ALL.min(len + step))),
+            1 => skip(archive, peer, ALL.min(len + step)),
             _ => fill(archive, peer, step),
         }?;
     }
@@ -123,7 +142,7 @@ fn a_file_that_is_lost_beside_a_hole_denies_no_verdict_and_is_repaired() {
                 assert!(found.into_iter().all(|found| found.as_ref() == Some(&expected)), "{file}");
             }
             if let Some(lack) = archive.repair().unwrap() {
-                archive.restore(frontier(lack.sequences.start), &verdicts(lack.sequences)).unwrap();
+                archive.restore(page_for(&lack, ALL)).unwrap();
             }
             fill(&archive, &peer, 5).unwrap();
         }

@@ -187,18 +187,44 @@ fn a_hole_is_filled_around_verdicts_that_no_one_has() {
     }
 }
 
+/// The source of its remnants. It differs in verdict 37.
+fn rival_backup(change: fn(&mut Verdict)) -> impl Fn(Range<u64>, u64) -> Option<Remnant> {
+    let mut others = verdicts(0..40);
+    change(&mut others[37]);
+    let rival = archive_of(&others);
+    move |asked, size| rival.remnant(asked, size, Some(finality_of(&rival.frontier())), 2000)
+}
+
+#[test]
+fn an_index_that_is_left_refuses_a_rival_s_verdict_on_another_block() {
+    let (_, archive) = without_verdicts_or_tree();
+    salvage(&archive, rival_backup(|it| it.slot += 1000), true);
+    assert!(archive.get(37).is_err());
+}
+
+#[test]
+fn a_rival_s_verdicts_give_way_once_the_hashes_after_them_are_back() {
+    let changes: [fn(&mut Verdict); 2] = [|it| it.closed_us = 999, |it| it.slot += 1000];
+    for change in changes {
+        let (archive, peer) = (archive_of(&[]), archive_of(&verdicts(0..HELD)));
+        archive.skip_to(&frontier(HELD)).unwrap();
+        salvage(&archive, rival_backup(change), true);
+        assert_ne!(archive.get(37).unwrap(), Some(verdict(37)));
+        crate::holes::fill(&archive, &peer, HELD).unwrap();
+        assert!(archive.get(37).is_err());
+        assert!(
+            archive.find(verdict(37).shard, verdict(37).slot).into_iter().all(|it| it.is_some())
+        );
+        crate::damage::heal(&archive);
+    }
+}
+
 /// The archive is the same whether the backup is its own or a rival's, and a quorum has signed either.
 #[test]
 #[should_panic(expected = "it serves the other side's")]
 fn known_issue_a_rivals_short_backup_gives_no_verdict_though_no_fork_is_known() {
-    let mut others = verdicts(0..40);
-    others[37].closed_us = 999;
-    let (rival, (_, archive)) = (archive_of(&others), without_verdicts_or_tree());
-    let finality = finality_of(&rival.frontier());
-    salvage(&archive, |asked, size| rival.remnant(asked, size, Some(finality.clone()), 2000), true);
-    assert_ne!(
-        archive.get(37).ok().flatten().as_ref(),
-        Some(&others[37]),
-        "it serves the other side's"
-    );
+    let (_, archive) = without_verdicts_or_tree();
+    salvage(&archive, rival_backup(|it| it.closed_us = 999), true);
+    let is_own = archive.get(37).into_iter().all(|it| it == Some(verdict(37)));
+    assert!(is_own, "it serves the other side's");
 }

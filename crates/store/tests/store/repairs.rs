@@ -2,7 +2,7 @@
 
 use crate::{
     archive::{assert_serves, frontier},
-    damage::{HELD, archived_disk, resumed},
+    damage::{HELD, archived_disk, page_for, resumed},
     holes::{fill, whole},
     open, verdict, verdicts,
 };
@@ -32,8 +32,7 @@ fn held(disk: &MemoryDisk) -> BTreeSet<u64> {
 /// One step, with a peer that supplies up to `page` verdicts.
 fn step(archive: &Archive, page: u64) -> Result<(), StoreError> {
     let Some(lack) = archive.repair()? else { return Ok(()) };
-    let (start, end) = (lack.sequences.start, lack.sequences.end);
-    archive.restore(frontier(start), &verdicts(start..end.min(start + page)))
+    archive.restore(page_for(&lack, page))
 }
 
 fn grow(archive: &Archive, count: u64) -> Result<(), StoreError> {
