@@ -5,7 +5,7 @@ use crate::timers::{FAILED_NAME_KEPT_FOR, NAME_KEPT_FOR, SLOW_LOOK_UP};
 use std::{
     collections::{HashMap, VecDeque},
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::{Pin, pin},
     sync::Arc,
 };
@@ -28,24 +28,29 @@ pub(super) const WANTED_DESCRIPTORS: u64 = 4096;
 const SLOW_AGAIN: usize = 16;
 /// Enough for all that a seat has had, and for a newcomer's.
 const OTHER_HOSTS: usize = 8;
+/// Of one name. Each is sent a copy of every small datagram, until one has answered.
+const MOST_ADDRESSES: usize = 16;
 
 type LookUp = Arc<dyn Fn(String) -> Pin<Box<dyn Future<Output = Found> + Send>> + Send + Sync>;
 type Found = io::Result<Vec<SocketAddr>>;
 
 /// Validators with the same host name share one.
 struct Host {
-    address: watch::Receiver<Option<SocketAddr>>,
+    addresses: watch::Receiver<Vec<SocketAddr>>,
     doubt: Arc<Notify>,
     /// Dropping it ends the look-ups.
     _follower: JoinSet<()>,
 }
 
 impl Host {
-    fn at(&self, port: u16) -> Option<SocketAddr> {
-        let mut address = (*self.address.borrow())?;
-        address.set_port(port);
-        Some(address)
+    fn at(&self, port: u16) -> Vec<SocketAddr> {
+        self.addresses.borrow().iter().map(|&address| with_port(address, port)).collect()
     }
+}
+
+fn with_port(mut address: SocketAddr, port: u16) -> SocketAddr {
+    address.set_port(port);
+    address
 }
 
 pub(super) struct Addresses {
@@ -55,12 +60,14 @@ pub(super) struct Addresses {
     hosts: HashMap<String, Arc<Host>>,
     /// Each validator's host, and its port there.
     known: Vec<Option<(Arc<Host>, u16)>>,
+    /// For validators whose host has several addresses, the one at which each has answered.
+    answered: HashMap<usize, SocketAddr>,
     /// By validator, the hosts at which it was last sought, which are kept looked up.
     others: HashMap<usize, VecDeque<Arc<Host>>>,
 }
 
 impl Addresses {
-    /// Each of `peers` is `HOST:PORT`. Only addresses of the IP version of `own` are of use.
+    /// Each of `peers` is `HOST:PORT`. Only addresses that `own` can send to are of use.
     /// `descriptors` is the limit on open files.
     pub fn new<F: Future<Output = Found> + Send + 'static>(
         own: SocketAddr,
@@ -71,7 +78,8 @@ impl Addresses {
         let look_up: LookUp = Arc::new(move |peer| Box::pin(look_up(peer)));
         let (places, hosts, known) =
             (Arc::new(Places::new(descriptors)), HashMap::new(), Vec::new());
-        let mut addresses = Self { own, look_up, places, hosts, known, others: HashMap::new() };
+        let (answered, others) = <_>::default();
+        let mut addresses = Self { own, look_up, places, hosts, known, answered, others };
         addresses.known =
             peers.map(|peer| addresses.locate(peer).map(Some)).collect::<io::Result<_>>()?;
         Ok(addresses)
@@ -90,9 +98,9 @@ impl Addresses {
         self.known.len()
     }
 
-    /// What `address`, at which `peer` may be, stands for. `None` until its name has resolved.
-    pub fn elsewhere(&mut self, peer: usize, address: &str) -> Option<SocketAddr> {
-        let (host, port) = self.locate(address.into()).ok()?;
+    /// What `address`, at which `peer` may be, stands for. Empty until its name has resolved.
+    pub fn elsewhere(&mut self, peer: usize, address: &str) -> Vec<SocketAddr> {
+        let Ok((host, port)) = self.locate(address.into()) else { return Vec::new() };
         let others = self.others.entry(peer).or_default();
         others.retain(|other| !Arc::ptr_eq(other, &host));
         others.push_front(host.clone());
@@ -111,7 +119,8 @@ impl Addresses {
         let parts = peer.rsplit_once(':').and_then(|(name, p)| Some((name, p.parse().ok()?)));
         let (name, port) = parts.unwrap_or((&peer, 0));
         let host = self.hosts.entry(name.to_owned()).or_insert_with(|| {
-            let ((sender, address), doubt) = (watch::channel(literal), Arc::<Notify>::default());
+            let (sender, addresses) = watch::channel(literal.clone().unwrap_or_default());
+            let doubt = Arc::<Notify>::default();
             let mut follower = JoinSet::new();
             if literal.is_none() {
                 let (places, look_up) = (self.places.clone(), self.look_up.clone());
@@ -124,22 +133,47 @@ impl Addresses {
                     look_up,
                 ));
             }
-            Arc::new(Host { address, doubt, _follower: follower })
+            Arc::new(Host { addresses, doubt, _follower: follower })
         });
         Ok((host.clone(), port))
     }
 
-    /// Looks the peer's names up now, if it has any.
-    pub fn doubt(&self, peer: usize) {
+    /// Looks the peer's names up now, if it has any, and tries all their addresses again.
+    pub fn doubt(&mut self, peer: usize) {
+        self.answered.remove(&peer);
         let in_use = self.known.get(peer).into_iter().flatten().map(|(host, _)| host);
         let hosts = self.others.get(&peer).into_iter().flatten().chain(in_use);
         hosts.for_each(|host| host.doubt.notify_one());
     }
 
-    /// `None` until the peer has an address, and its name has resolved.
+    /// The address that has answered, or else the first. `None` until the peer's name has resolved.
     pub fn of(&self, peer: usize) -> Option<SocketAddr> {
         let (host, port) = self.known.get(peer)?.as_ref()?;
-        host.at(*port)
+        let first = || Some(with_port(*host.addresses.borrow().first()?, *port));
+        self.answering(peer).or_else(first)
+    }
+
+    /// All addresses of the peer's name, if it has several and none has answered.
+    pub fn untried(&self, peer: usize) -> Vec<SocketAddr> {
+        let several = self.known.get(peer).and_then(Option::as_ref);
+        let several = several.filter(|(host, _)| host.addresses.borrow().len() > 1);
+        let untried = several.filter(|_| self.answering(peer).is_none());
+        untried.map(|(host, port)| host.at(*port)).unwrap_or_default()
+    }
+
+    /// The first answer wins, since its path is the quickest. Says whether this was it.
+    pub fn keep(&mut self, peer: usize, address: SocketAddr) -> bool {
+        let same = |it: &SocketAddr| (it.ip(), it.port()) == (address.ip(), address.port());
+        let first = self.untried(peer).into_iter().find(same);
+        self.answered.extend(first.map(|address| (peer, address)));
+        first.is_some()
+    }
+
+    fn answering(&self, peer: usize) -> Option<SocketAddr> {
+        let ((host, port), answered) =
+            (self.known.get(peer)?.as_ref()?, *self.answered.get(&peer)?);
+        let is_named = host.addresses.borrow().iter().any(|&it| with_port(it, *port) == answered);
+        is_named.then_some(answered)
     }
 }
 
@@ -171,16 +205,27 @@ impl Places {
     }
 }
 
-fn usable(own: SocketAddr, found: Vec<SocketAddr>) -> io::Result<SocketAddr> {
-    let same_version = found.into_iter().find(|address| address.is_ipv4() == own.is_ipv4());
-    same_version.ok_or_else(|| io::Error::other(format!("it is of another IP version than {own}")))
+/// A socket on `[::]` takes both IP versions, and any other only its own.
+fn usable(own: SocketAddr, found: Vec<SocketAddr>) -> io::Result<Vec<SocketAddr>> {
+    let reachable = found.into_iter().filter_map(|address| match address.ip() {
+        _ if address.is_ipv4() == own.is_ipv4() => Some(address),
+        IpAddr::V4(ip) if own.ip().is_unspecified() => {
+            Some((ip.to_ipv6_mapped(), address.port()).into())
+        }
+        _ => None,
+    });
+    let reachable = Vec::from_iter(reachable.take(MOST_ADDRESSES));
+    match reachable.is_empty() {
+        true => Err(io::Error::other(format!("it is of another IP version than {own}"))),
+        false => Ok(reachable),
+    }
 }
 
-/// A failed look-up leaves the last address in use.
+/// A failed look-up leaves the last addresses in use.
 async fn follow(
     own: SocketAddr,
     peer: String,
-    address: watch::Sender<Option<SocketAddr>>,
+    addresses: watch::Sender<Vec<SocketAddr>>,
     doubt: Arc<Notify>,
     places: Arc<Places>,
     look_up: LookUp,
@@ -192,8 +237,9 @@ async fn follow(
         let found = found.and_then(|found| usable(own, found));
         match &found {
             Ok(found) => {
-                if let Some(old) = address.send_replace(Some(*found)).filter(|old| old != found) {
-                    tracing::info!(peer, %old, new = %found, "a peer has moved");
+                let old = addresses.send_replace(found.clone());
+                if !old.iter().all(|old| found.contains(old)) {
+                    tracing::info!(peer, ?old, new = ?found, "a peer has moved");
                 }
             }
             Err(_) if is_failing => {}
@@ -230,7 +276,7 @@ mod tests {
             }
         };
         let peers = ["hung:1", "lapsed:1", "good:1", "127.0.0.4:1"].into_iter().map(String::from);
-        let addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
+        let mut addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
         sleep(Duration::from_secs(1)).await;
         assert_eq!([0, 1, 2, 3].map(|v| addresses.of(v)), [None, None, Some(at(3)), Some(at(4))]);
 
@@ -291,7 +337,7 @@ mod tests {
                 Ok(vec![at(host.load(Relaxed) as u8)])
             }
         };
-        let addresses = Addresses::new(
+        let mut addresses = Addresses::new(
             at(9),
             USUAL_DESCRIPTORS,
             (0..900).map(|v| format!("host{v}:1")),
@@ -343,9 +389,38 @@ mod tests {
         let mut addresses =
             Addresses::new(at(9), USUAL_DESCRIPTORS, peers, |_| async { Ok(Vec::new()) }).unwrap();
         addresses.doubt(3);
-        assert_eq!((addresses.of(3), addresses.elsewhere(3, "127.0.0.5:1")), (None, Some(at(5))));
+        assert_eq!((addresses.of(3), addresses.elsewhere(3, "127.0.0.5:1")), (None, vec![at(5)]));
         addresses.set(3, "127.0.0.4:1".into()).unwrap();
         assert_eq!([0, 2, 3].map(|peer| addresses.of(peer)), [Some(at(1)), None, Some(at(4))]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_address_that_answers_first_is_kept_until_it_is_doubted_or_leaves_its_name() {
+        let (directory, entry) = watch::channel(vec![at(1), at(2), at(3)]);
+        let look_up = move |_| std::future::ready(Ok(entry.borrow().clone()));
+        let peers = ["shared:1", "shared:1"].into_iter().map(String::from);
+        let mut addresses = Addresses::new(at(9), USUAL_DESCRIPTORS, peers, look_up).unwrap();
+        sleep(SLOW_LOOK_UP).await;
+        assert_eq!([4, 2, 3].map(|host| addresses.keep(0, at(host))), [false, true, false]);
+        assert_eq!((addresses.of(0), addresses.untried(0).len()), (Some(at(2)), 0));
+        assert_eq!((addresses.of(1), addresses.untried(1).len()), (Some(at(1)), 3));
+        addresses.doubt(0);
+        assert!(addresses.keep(0, at(3)));
+
+        directory.send_replace(vec![at(2), at(1)]);
+        sleep(NAME_KEPT_FOR).await;
+        assert_eq!(addresses.untried(0), [at(2), at(1)]);
+    }
+
+    #[test]
+    fn only_a_socket_on_every_ipv6_address_takes_both_versions() {
+        let parse = |text: &str| text.parse::<SocketAddr>().unwrap();
+        let (six, mapped) = (parse("[::1]:1"), parse("[::ffff:127.0.0.1]:1"));
+        let taken = |own| usable(parse(own), vec![six, at(1)]).unwrap();
+        assert_eq!(
+            ["[::]:9", "[::1]:9", "0.0.0.0:9"].map(taken),
+            [vec![six, mapped], vec![six], vec![at(1)]]
+        );
     }
 
     #[tokio::test]

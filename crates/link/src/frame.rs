@@ -3,6 +3,7 @@
 use crate::queue::with_headers;
 use lattice_protocol::{Digest, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
 
 /// Raised whenever what validators send changes, or nodes would shun each other for messages that
 /// they cannot read. A protocol that changes only the ledger's rules leaves this alone, so that
@@ -104,6 +105,10 @@ pub enum Control {
     WhichCame { first: u64, question: u64 },
     /// The answer to that, counted from `first`.
     TheseCame { question: u64, arrived: Signers },
+    /// A knock at one of the addresses that the receiver's host name stands for.
+    KnockAt(SocketAddr),
+    /// The answer to that.
+    HereAt(SocketAddr),
 }
 
 pub enum Body<'a> {

@@ -521,6 +521,8 @@ impl Link {
             Control::Ping => {}
             Control::Knock { place } => self.on_knock(peer, place, socket),
             Control::Here { place } => self.on_here(peer, place, socket),
+            Control::KnockAt(address) => self.on_knock_at(peer, address, socket),
+            Control::HereAt(address) => socket.keep_address(peer, address),
             Control::Call { .. } => self.routes.on_call(peer, now),
             Control::WhichCame { first, question } => {
                 self.bear_witness(peer, first, question, socket)
@@ -533,6 +535,9 @@ impl Link {
                 if relays.is_empty() && self.routes.has_missed_a_check(peer, round_trip, now) {
                     self.loss.note_loser(peer, now);
                     self.uplink.note_missed_check(now);
+                }
+                if relays.is_empty() {
+                    self.knock_at_untried(peer, socket);
                 }
                 self.routes.on_echo(peer, relays, round_trip, now);
             }

@@ -21,6 +21,9 @@ const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// The kernel takes at most 64 KiB in one call, headers included.
 const MAX_BURST_DATAGRAMS: usize = 44;
+/// Pings and votes go to every untried address of a name. Proposals do not, or a liar that lists
+/// many and never says which works could use up a leader's uplink.
+const COPIED_BYTES: usize = 256;
 
 /// Whether a receive buffer cannot hold what comes at once: a largest message, which Linux books at
 /// about twice its size, and a datagram from every validator.
@@ -54,6 +57,14 @@ pub trait Socket: Send {
 
     /// From now on `send` goes to this `HOST:PORT`.
     fn set_address(&mut self, _peer: ValidatorId, _address: &str) {}
+
+    /// The addresses of `peer`'s host name, if it has several and none has answered.
+    fn untried_addresses(&self, _peer: ValidatorId) -> Vec<SocketAddr> {
+        Vec::new()
+    }
+
+    /// `peer` got a datagram at that one, so `send` uses it alone, until [`Self::look_up`].
+    fn keep_address(&mut self, _peer: ValidatorId, _address: SocketAddr) {}
 
     /// Sends one datagram from a port that no router has known for long.
     fn try_new_port(&mut self, _peer: ValidatorId, _datagram: &[u8]) {}
@@ -92,7 +103,14 @@ impl UdpSocket {
         let peers = genesis.validators.iter().map(|member| member.address.clone());
         let descriptors = crate::raise_descriptors(WANTED_DESCRIPTORS)?;
         let look_up = |peer| async { Ok(lookup_host(peer).await?.collect()) };
-        let peers = Addresses::new(address, descriptors, peers, look_up)?;
+        Self::among(Addresses::new(address, descriptors, peers, look_up)?, address, send_bytes)
+    }
+
+    pub(super) fn among(
+        peers: Addresses,
+        address: SocketAddr,
+        send_bytes: usize,
+    ) -> io::Result<Self> {
         let socket = std::net::UdpSocket::bind(address).map_err(|cause| {
             io::Error::new(cause.kind(), format!("cannot listen on UDP {address}: {cause}"))
         })?;
@@ -102,7 +120,7 @@ impl UdpSocket {
         let for_sending = state.send_buffer_size((&socket).into())?;
         let spares = Spares::new(address.ip(), send_bytes, for_sending);
         let granted = state.recv_buffer_size((&socket).into())?;
-        if is_too_small(granted, genesis.validators.len()) {
+        if is_too_small(granted, peers.id_space()) {
             tracing::warn!(
                 granted,
                 "the kernel caps UDP buffers, so bursts of votes are lost and sent again, which \
@@ -123,16 +141,25 @@ impl UdpSocket {
         })
     }
 
-    /// Whether a datagram's `source` is this `HOST:PORT` of `peer`'s.
-    pub fn is_at(&mut self, peer: ValidatorId, address: &str, source: SocketAddr) -> bool {
-        let plain = |it: SocketAddr| (it.ip().to_canonical(), it.port());
-        self.peers.elsewhere(peer.into(), address).map(plain) == Some(plain(source))
-    }
-
     /// False if the kernel has no room. Any other failure is a lost datagram.
     fn try_send(&mut self, to: ValidatorId, contents: &[u8]) -> bool {
+        let untried = self.peers.untried(to.into());
+        if !untried.is_empty() && contents.len() <= COPIED_BYTES {
+            return self.try_send_to_each(to, &untried, contents);
+        }
         // Its look-up has said why.
         self.peers.of(to.into()).is_none_or(|address| self.try_send_to(to, address, contents))
+    }
+
+    /// A machine often has no route to some addresses of a name, so only a failure of all is reported.
+    fn try_send_to_each(&mut self, to: ValidatorId, all: &[SocketAddr], datagram: &[u8]) -> bool {
+        let Some((&last, others)) = all.split_last() else { return true };
+        let sent = others.iter().filter(|&&it| self.socket.try_send_to(datagram, it).is_ok());
+        if sent.count() == 0 {
+            return self.try_send_to(to, last, datagram);
+        }
+        _ = self.socket.try_send_to(datagram, last);
+        true
     }
 
     fn try_send_to(&mut self, to: ValidatorId, destination: SocketAddr, contents: &[u8]) -> bool {
@@ -245,9 +272,8 @@ impl Socket for UdpSocket {
     }
 
     fn send_to(&mut self, peer: ValidatorId, address: &str, datagram: &[u8]) {
-        if let Some(destination) = self.peers.elsewhere(peer.into(), address) {
-            self.try_send_to(peer, destination, datagram);
-        }
+        let destinations = self.peers.elsewhere(peer.into(), address);
+        self.try_send_to_each(peer, &destinations, datagram);
     }
 
     /// A forged source may be invalid, so a failure is not reported.
@@ -263,6 +289,16 @@ impl Socket for UdpSocket {
         // One operator's mistake must not stop the others.
         if let Err(cause) = self.peers.set(peer.into(), address.into()) {
             tracing::warn!(peer, %cause, "a validator has moved out of reach");
+        }
+    }
+
+    fn untried_addresses(&self, peer: ValidatorId) -> Vec<SocketAddr> {
+        self.peers.untried(peer.into())
+    }
+
+    fn keep_address(&mut self, peer: ValidatorId, address: SocketAddr) {
+        if self.peers.keep(peer.into(), address) {
+            tracing::debug!(peer, %address, "a validator answers at this address of its name");
         }
     }
 

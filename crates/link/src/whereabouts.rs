@@ -10,7 +10,10 @@ use super::{
 };
 use crate::timers::TURNS_APART;
 use lattice_protocol::{Committee, ValidatorId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 use tokio::time::Instant;
 
 /// In place of an address: the knock came from [a new port](crate::new_ports).
@@ -140,6 +143,25 @@ impl Link {
             socket.set_address(peer, address);
             self.whereabouts.choose(&self.committee, peer, place);
             self.routes.challenge(peer);
+        }
+    }
+
+    /// Some address of the peer's name works. Its datagrams' source does not tell which, since
+    /// anyone can forge that, and a machine need not listen where it sends from.
+    pub(super) fn knock_at_untried(&mut self, peer: ValidatorId, socket: &mut dyn Socket) {
+        for address in socket.untried_addresses(peer) {
+            socket.reply(address, &self.sealed(peer, Control::KnockAt(address)));
+        }
+    }
+
+    pub(super) fn on_knock_at(
+        &mut self,
+        peer: ValidatorId,
+        address: SocketAddr,
+        socket: &mut dyn Socket,
+    ) {
+        if self.peers[usize::from(peer)].echoes.admit(1, ECHO_ALLOWANCE, self.now) {
+            socket.send(peer, &self.sealed(peer, Control::HereAt(address)));
         }
     }
 

@@ -2,6 +2,7 @@ mod congestion;
 mod crowding;
 mod detours;
 mod mesh;
+mod names;
 mod pacing;
 mod repair;
 mod replay;
