@@ -21,7 +21,7 @@ const CAUSE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Remote {
-    /// The node's HTTP address
+    /// The node's HTTP address, or the https:// address of a proxy before it
     #[arg(long, value_name = "URL", default_value = crate::config::DEFAULT_API)]
     #[arg(env = "LATTICE_NODE", hide_env_values = true, value_parser = NodeUrl)]
     node: Url,
@@ -30,7 +30,7 @@ pub struct Remote {
 fn parse_url(text: &str) -> anyhow::Result<Url> {
     let scheme = if text.contains("://") { "" } else { "http://" };
     let url = Url::parse(&format!("{scheme}{text}"))?;
-    ensure!(url.scheme() == "http", "a node speaks plain http");
+    ensure!(matches!(url.scheme(), "http" | "https"), "it must begin with http:// or https://");
     ensure!(
         url.query().is_none() && url.fragment().is_none() && !url.path().contains('@'),
         "it can have no query, and a password's /, ? and # must be written as %2F, %3F and %23"

@@ -1,5 +1,9 @@
 //! The Rust client of a node's HTTP API.
 
+mod pools;
+
+pub use pools::{TlsError, pool_for};
+
 use crate::{
     hedging,
     limits::HEAD_BYTES,
@@ -19,6 +23,7 @@ use lattice_protocol::{
     Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
     Succession, ValidatorId, WorkProof, era_of,
 };
+use pools::Pools;
 use reqwest::{RequestBuilder, Response, StatusCode, header::HeaderValue};
 use serde::de::DeserializeOwned;
 use std::{
@@ -33,11 +38,6 @@ use std::{
 };
 use tokio::time::Instant;
 
-/// Longer than a node holds a receipt back, and than the gap between an event stream's keep-alives.
-const READ_TIMEOUT: Duration = Duration::from_secs(15);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Shorter than a node keeps an idle connection, so that no request races its closing.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const RETRY_GAP: Duration = Duration::from_millis(250);
 /// A node holds each for up to 5 s, which a few dead leaders in a row can outlast.
 const LEAST_TRIES: u32 = 3;
@@ -50,6 +50,8 @@ pub enum ClientError {
     Transport(#[from] reqwest::Error),
     #[error(transparent)]
     Node(#[from] ErrorBody),
+    #[error(transparent)]
+    Tls(#[from] TlsError),
     #[error("no answer from the node: a proxy says {0}")]
     Gateway(StatusCode),
     #[error("the answer is not a Lattice node's: {0}")]
@@ -140,7 +142,7 @@ impl Floor {
 /// then given up. Read again with a new client.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::Client,
+    http: Pools,
     url_with_login: String,
     url: String,
     /// The furthest `next` of each history's pages.
@@ -157,19 +159,12 @@ impl std::fmt::Debug for Client {
 }
 
 impl Client {
-    /// `url` is like `http://127.0.0.1:7700`.
+    /// `url` is like `http://127.0.0.1:7700`, or `https://…` for a proxy that speaks TLS.
     pub fn new(url: &str) -> Self {
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()
-            .expect("a client without TLS has nothing to load");
-        Self::with(http, url)
+        Self::with(Pools::new(), url)
     }
 
-    fn with(http: reqwest::Client, url: &str) -> Self {
+    fn with(http: Pools, url: &str) -> Self {
         let (url, (height, era, furthest)) = (url.trim_end_matches('/'), <_>::default());
         Self {
             http,
@@ -218,7 +213,7 @@ impl Client {
             Petition::Approval(signed) => self.json(self.post("/v1/approvals").json(signed)).await,
             Petition::Arrival(signed) => self.json(self.post("/v1/arrivals").json(signed)).await,
             Petition::Proposal(signed) => self.json(self.post("/v1/proposals").json(signed)).await,
-            Petition::Custody(_) => {
+            _ => {
                 Err(ErrorCode::BadRequest.because("only a node says what it holds").into())
             }
         }
@@ -522,10 +517,12 @@ impl Client {
         Err(decode::<ErrorBody>(response).await?.into())
     }
 
-    async fn exchange(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+    async fn exchange(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let request = request.build()?;
+        let pool = self.http.serving(request.url())?;
         match self.hedges {
-            true => hedging::execute(&self.http, request.build()?).await,
-            false => request.send().await,
+            true => Ok(hedging::execute(pool, request).await?),
+            false => Ok(pool.execute(request).await?),
         }
     }
 
@@ -534,11 +531,11 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url_with_login))
+        self.http.plain.get(format!("{}{path}", self.url_with_login))
     }
 
     fn post(&self, path: &str) -> RequestBuilder {
-        self.http.post(format!("{}{path}", self.url_with_login))
+        self.http.plain.post(format!("{}{path}", self.url_with_login))
     }
 }
 

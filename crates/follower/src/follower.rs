@@ -73,7 +73,7 @@ impl Follower {
         let vault = Vault::open(genesis, disk)?;
         Ok(Arc::new(Self {
             id: rand::random(),
-            upstreams: upstreams.iter().map(|url| Upstream::new(url)).collect(),
+            upstreams: upstreams.iter().map(|url| Upstream::new(url)).collect::<Result<_, _>>()?,
             archive: vault.archive.clone(),
             space: SpaceWatch::default(),
             started: Instant::now(),

@@ -5,7 +5,7 @@ use crate::{
     timers::{CONNECTING, HEARD_WITHIN, LONGEST_ANSWER, RECEIPT_PATIENCE, SILENCE},
 };
 use lattice_api::{
-    client::without_login,
+    client::{TlsError, pool_for, without_login},
     following::{Stretch, StretchQuery, UpstreamState, UpstreamStatus},
     limits::PAGE_BYTES,
     wire::{ErrorBody, word},
@@ -54,18 +54,17 @@ pub struct Upstream {
 }
 
 impl Upstream {
-    pub fn new(url: &str) -> Self {
+    pub fn new(url: &str) -> Result<Self, TlsError> {
         // A redirect would let an upstream aim the follower at any other server.
-        let http =
-            reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
         let http = http.dns_resolver(Arc::new(Resolver::default())).connect_timeout(CONNECTING);
-        let http = http.pool_idle_timeout(SILENCE).timeout(LONGEST_ANSWER).build();
-        Self {
+        let http = http.pool_idle_timeout(SILENCE).timeout(LONGEST_ANSWER);
+        Ok(Self {
             url: url.trim_end_matches('/').to_owned(),
-            http: http.expect("a client without TLS has nothing to load"),
+            http: pool_for(url, http)?,
             standing: Mutex::default(),
             was_silent: Arc::default(),
-        }
+        })
     }
 
     pub fn status(&self) -> UpstreamStatus {
@@ -137,7 +136,7 @@ impl Upstream {
         self.history(query, LONGEST_ANSWER).await.ok()?
     }
 
-    async fn history<T: DeserializeOwned>(
+    pub async fn history<T: DeserializeOwned>(
         &self,
         query: StretchQuery,
         time: Duration,

@@ -21,6 +21,8 @@ const JOURNAL_BYTES: u64 = 1 << 20;
 pub enum OpenError {
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Tls(#[from] lattice_api::client::TlsError),
     #[error("the data folder's journal was written by a later release")]
     Record(#[from] postcard::Error),
     #[error(
