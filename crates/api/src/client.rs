@@ -213,9 +213,7 @@ impl Client {
             Petition::Approval(signed) => self.json(self.post("/v1/approvals").json(signed)).await,
             Petition::Arrival(signed) => self.json(self.post("/v1/arrivals").json(signed)).await,
             Petition::Proposal(signed) => self.json(self.post("/v1/proposals").json(signed)).await,
-            _ => {
-                Err(ErrorCode::BadRequest.because("only a node says what it holds").into())
-            }
+            _ => Err(ErrorCode::BadRequest.because("only a node says what it holds").into()),
         }
     }
 

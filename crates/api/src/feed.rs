@@ -86,6 +86,11 @@ impl Tip {
         notices.iter_mut().for_each(|notices| notices.sort_by_key(|(mark, _)| *mark));
         Self { verdict_count: header.verdict_count, time_us: header.time_us, notices }
     }
+
+    /// For a stretch that is not the history's last, after which no notice is due.
+    pub fn on_the_way(verdict_count: u64) -> Self {
+        Self { verdict_count, time_us: 0, notices: None }
+    }
 }
 
 impl Cursor {
@@ -180,10 +185,23 @@ impl Cursor {
     }
 }
 
+impl Cursor {
+    /// Every stream writes one for each event, and `write!` would take most of that time.
+    pub fn write_id(&self, text: &mut String) {
+        let mut digits = itoa::Buffer::new();
+        text.push_str(digits.format(self.place));
+        for number in [self.mark.0, self.mark.1].into_iter().chain(self.history.map(|tag| tag.0)) {
+            text.push('-');
+            text.push_str(digits.format(number));
+        }
+    }
+}
+
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.place, self.mark.0, self.mark.1)?;
-        self.history.map_or(Ok(()), |HistoryTag(tag)| write!(f, "-{tag}"))
+        let mut id = String::new();
+        self.write_id(&mut id);
+        f.write_str(&id)
     }
 }
 

@@ -12,8 +12,12 @@ pub const TESTIMONY_BYTES: usize = 256 << 10;
 /// For a request's head, counted from the previous answer, so it closes idle connections too.
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a client that has stopped reading, or whose machine no longer acknowledges what it is sent.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a client whose machine no longer acknowledges what it is sent.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a client that has stopped reading. Linux shows that one reads only once it has emptied its
+/// buffer of about 128 KiB, so this allows for 1 kB a second.
+pub const UNREAD_TIMEOUT: Duration = Duration::from_secs(150);
+pub const CLIENT_CHECKED_EVERY: Duration = Duration::from_secs(1);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a scrape waits for what it reads from the data folder. A hung network volume never answers.

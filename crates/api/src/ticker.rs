@@ -1,26 +1,29 @@
 //! Reads each height's verdicts once for all event streams. It runs only while there are any.
 
+mod reels;
+
+pub use reels::{KEPT_VERDICTS, Reel, Reels};
+
 use crate::{
-    feed::{Archive, Tip},
+    feed::Tip,
     history::Proved,
     source::Source,
-    wire::{ErrorBody, ErrorCode, STALLED_MS, VerdictSummary},
+    wire::{ErrorBody, ErrorCode, STALLED_MS},
 };
 use futures::StreamExt;
 use std::{
-    ops::Range,
     sync::{Arc, Mutex},
     time::Duration,
 };
 use tokio::{sync::watch, time::timeout};
 
-/// A stream that is further behind reads the archive, in its address's turn.
-const RECENT_VERDICTS: u64 = 512;
+/// A stream that is further behind goes on in its address's turn.
+const RECENT_VERDICTS: u64 = 2 * reels::REEL_VERDICTS;
 
 /// One height, with the verdicts that lead up to it.
 pub struct Tick {
     pub tip: Tip,
-    recent: Vec<Arc<VerdictSummary>>,
+    pub recent: Reel,
 }
 
 /// It has no value before the first height, and closes once the source no longer follows the log.
@@ -28,44 +31,26 @@ pub type Ticks = watch::Receiver<Option<Arc<Tick>>>;
 type Sender = watch::Sender<Option<Arc<Tick>>>;
 
 #[derive(Clone, Default)]
-pub struct Ticker(Arc<Mutex<Option<Sender>>>);
+pub struct Ticker {
+    running: Arc<Mutex<Option<Sender>>>,
+    /// For streams that are behind the ticks.
+    pub reels: Arc<Reels>,
+}
 
 impl Tick {
     fn after(last: Option<&Self>, proved: &Proved) -> Self {
-        let count = proved.verdict_count();
-        let first = last.map_or(count, Self::first).max(count.saturating_sub(RECENT_VERDICTS));
-        let read = |sequence| match last.filter(|last| sequence < last.tip.verdict_count) {
-            Some(last) => last.summary(sequence),
-            None => proved.summary(sequence),
-        };
+        let (count, last) = (proved.verdict_count(), last.map(|last| &last.recent));
+        let first = last.map_or(count, |last| last.sequences().start);
+        let recent =
+            Reel::read(first.max(count.saturating_sub(RECENT_VERDICTS))..count, last, proved);
         // Each stream that needs a verdict which cannot be read finds that out for itself.
-        let recent = (first..count).map(read).collect::<Result<_, _>>().unwrap_or_default();
-        Self { tip: proved.tip(), recent }
-    }
-
-    /// The sequence of the oldest verdict that it holds.
-    pub fn first(&self) -> u64 {
-        self.tip.verdict_count - self.recent.len() as u64
-    }
-
-    fn get(&self, sequence: u64) -> &Arc<VerdictSummary> {
-        &self.recent[(sequence - self.first()) as usize]
-    }
-}
-
-impl Archive for Tick {
-    fn summary(&self, sequence: u64) -> Result<Arc<VerdictSummary>, ErrorBody> {
-        Ok(self.get(sequence).clone())
-    }
-
-    fn next_of(&self, shard: u16, mut among: Range<u64>) -> Result<Option<u64>, ErrorBody> {
-        Ok(among.find(|&sequence| self.get(sequence).shard == shard))
+        Self { tip: proved.tip(), recent: recent.unwrap_or(Reel::empty_at(count)) }
     }
 }
 
 impl Ticker {
     pub fn subscribe(&self, source: &Arc<dyn Source>) -> Ticks {
-        let mut running = self.0.lock().expect("a panic ends the process");
+        let mut running = self.running.lock().expect("a panic ends the process");
         if let Some(sender) = &*running {
             return sender.subscribe();
         }
@@ -84,7 +69,7 @@ impl Ticker {
                 () = sender.closed() => false,
             };
             let proved = {
-                let mut running = self.0.lock().expect("a panic ends the process");
+                let mut running = self.running.lock().expect("a panic ends the process");
                 let is_wanted =
                     !sender.is_closed() && (has_height || time_to_stall(&*source).is_some());
                 match source.serving(&|_| false) {

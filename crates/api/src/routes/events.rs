@@ -1,35 +1,39 @@
 //! The stream of disputes, verdicts and alarms.
 
+mod reading;
+
 use super::extract::Query;
 use crate::{
-    feed::{Archive, Cursor, Tip},
-    limits::{EVENT_KEEP_ALIVE, EVENT_STEP_VERDICTS},
-    server::{Peer, Weight},
+    feed::Cursor,
+    limits::EVENT_KEEP_ALIVE,
+    server::{HalfClose, Peer},
     source::{Desk, Source},
     ticker::ensure_moving,
     wire::{ErrorBody, ErrorCode, Event, FROZEN_MS},
 };
 use axum::{
     Extension,
+    body::Body,
     extract::{Request, State},
     http::{
         HeaderMap,
-        header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER},
+        header::{ACCEPT, RETRY_AFTER},
     },
     middleware::Next,
-    response::{
-        IntoResponse, Response,
-        sse::{self, KeepAlive, Sse},
-    },
+    response::{IntoResponse, Response},
 };
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
+use reading::Reading;
 use serde::Deserialize;
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use tokio::time::timeout;
 use utoipa::IntoParams;
 
 const EVENT_STREAM: &str = "text/event-stream";
-/// Without it nginx holds events back until its buffer is full.
-const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
+/// Without the last, nginx holds events back until its buffer is full.
+const HEADERS: [(&str, &str); 3] =
+    [("content-type", EVENT_STREAM), ("cache-control", "no-cache"), ("x-accel-buffering", "no")];
+const KEEP_ALIVE: &str = ":\n\n";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +53,7 @@ pub struct EventQuery {
 pub async fn stream_events(
     State(desk): State<Desk>,
     Extension(peer): Extension<Peer>,
+    Extension(half_close): Extension<HalfClose>,
     Query(query): Query<EventQuery>,
     headers: HeaderMap,
 ) -> Result<Response, ErrorBody> {
@@ -64,17 +69,18 @@ pub async fn stream_events(
     shard.map_or(Ok(()), |shard| proved.ensure_shard(shard))?;
     let is_frozen = || ErrorCode::CatchingUp.because("the node is frozen");
     time_to_freeze(&*source).ok_or_else(is_frozen)?;
-    let mut cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(&proved.tip(), &genesis));
+    let cursor = resumed.unwrap_or_else(|| Cursor::at_end_of(&proved.tip(), &genesis));
     let lease = desk.shares.event_streams.lease(peer, 1);
     let lease = lease.ok_or_else(|| ErrorCode::Busy.because("too many event streams are open"))?;
 
     let mut ticks = desk.shares.ticker.subscribe(&source);
     // Lets a client that is cut off before its first event resume.
-    let opening = sse::Event::default().id(cursor.to_string());
+    let opening = format!("id: {cursor}\n\n");
     let had_passed = cursor.has_passed(proved.verdict_count());
+    let mut reading = Reading { desk, peer, cursor, shard };
     // Only a status can tell the client that a verdict is not at hand, so the first are read before it.
     let mut events = tokio::select! {
-        first = step_in_turn(&desk, peer, &mut cursor, shard) => first?,
+        first = reading.next(None) => first?,
         () = frozen(source.clone()) => return Err(is_frozen()),
     };
     if had_passed || events.is_empty() {
@@ -85,25 +91,37 @@ pub async fn stream_events(
         let _held = lease;
         yield opening;
         loop {
-            if events.is_empty() && ticks.changed().await.is_err() {
+            if !events.is_empty() {
+                yield events;
+            } else if ticks.changed().await.is_err() {
                 break;
             }
-            for event in events {
-                yield event;
-            }
-            // A stream that has missed many ticks reads the archive, so a lag loses nothing.
             let tick = ticks.borrow_and_update().clone();
-            let next = match tick.filter(|tick| tick.first() <= cursor.sequence()) {
-                Some(tick) => step((&tick.tip, &*tick), &mut cursor, shard),
-                None => Box::pin(step_in_turn(&desk, peer, &mut cursor, shard)).await,
-            };
             // The client learns the cause when it resumes.
-            let Ok(next) = next else { break };
+            let Ok(next) = reading.next(tick).await else { break };
             events = next;
         }
     };
-    let events = Sse::new(events.map(Ok::<_, Infallible>).take_until(frozen(source)));
-    Ok((UNBUFFERED, events.keep_alive(KeepAlive::new().interval(EVENT_KEEP_ALIVE))).into_response())
+    let text = kept_alive(events.take_until(frozen(source)), half_close);
+    Ok((HEADERS, Body::from_stream(text.map(Ok::<_, Infallible>))).into_response())
+}
+
+fn kept_alive(
+    events: impl Stream<Item = String>,
+    half_close: HalfClose,
+) -> impl Stream<Item = String> {
+    async_stream::stream! {
+        let mut events = pin!(events);
+        loop {
+            let text = tokio::select! {
+                biased;
+                text = events.next() => text,
+                _ = timeout(EVENT_KEEP_ALIVE, half_close.noticed()) => Some(KEEP_ALIVE.into()),
+            };
+            let Some(text) = text else { break };
+            yield text;
+        }
+    }
 }
 
 /// How long the node's loop may yet stand still before `/health` says `frozen`.
@@ -118,46 +136,6 @@ async fn frozen(source: Arc<dyn Source>) {
     }
 }
 
-async fn step_in_turn(
-    desk: &Desk,
-    peer: Peer,
-    cursor: &mut Cursor,
-    shard: Option<u16>,
-) -> Result<Vec<sse::Event>, ErrorBody> {
-    let (proved, mut moved) = (desk.source.latest(), *cursor);
-    let weight = match proved.verdict_count().saturating_sub(cursor.sequence()) {
-        0 => Weight::Light,
-        1..=EVENT_STEP_VERDICTS => Weight::Lookup,
-        _ => Weight::Bulk,
-    };
-    let read = move || (step((&proved.tip(), &proved), &mut moved, shard), moved);
-    let (events, moved) = desk.read(peer, weight, read).await;
-    *cursor = moved;
-    events
-}
-
-/// The next events after `cursor`, if there are any. A verdict that cannot be read is an error only
-/// if nothing comes before it.
-fn step(
-    history: (&Tip, &impl Archive),
-    cursor: &mut Cursor,
-    shard: Option<u16>,
-) -> Result<Vec<sse::Event>, ErrorBody> {
-    let mut messages = Vec::new();
-    for _ in 0..EVENT_STEP_VERDICTS {
-        let events = match cursor.advance(history, shard) {
-            Err(cause) if messages.is_empty() => return Err(cause),
-            Ok(events) if !events.is_empty() => events,
-            _ => break,
-        };
-        for (id, event) in events {
-            let named = sse::Event::default().id(id.to_string()).event(event.name());
-            messages.push(named.json_data(event).map_err(ErrorBody::internal)?);
-        }
-    }
-    Ok(messages)
-}
-
 /// A browser's `EventSource` gives up for good on any status but 200, and comes back when a stream
 /// ends. So for it, a refusal that will pass becomes an empty stream.
 pub async fn keep_browsers_trying(request: Request, next: Next) -> Response {
@@ -169,5 +147,5 @@ pub async fn keep_browsers_trying(request: Request, next: Next) -> Response {
     }
     // A blank line would end a message without an id, and the browser may then forget its last.
     let stream = format!(": {}\nretry: 1000\n", response.status());
-    ([(CONTENT_TYPE, EVENT_STREAM), (CACHE_CONTROL, "no-cache")], stream).into_response()
+    (HEADERS, stream).into_response()
 }

@@ -3,18 +3,27 @@
 mod admission;
 mod bulk;
 mod connections;
+mod hang_up;
 mod leases;
 mod turns;
 mod upload;
 
 pub(crate) use admission::{Admission, Weight, admit};
 pub(crate) use bulk::BulkReader;
+pub(crate) use hang_up::HalfClose;
 pub use leases::{Lease, Leases, Peer};
 pub(crate) use upload::receive;
 
 use crate::limits::{self, Allowance};
-use axum::{Extension, Router, serve::Listener};
+use axum::{
+    Extension, Router,
+    http::{HeaderValue, header::CACHE_CONTROL},
+    middleware::map_response,
+    response::Response,
+    serve::Listener,
+};
 use connections::{Connections, Room};
+use hang_up::Watched;
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -26,7 +35,6 @@ use tokio::{
     sync::mpsc,
     task::JoinHandle,
 };
-use tokio_io_timeout::TimeoutWriter;
 use tower_layer::Layer;
 
 /// Serves [`crate::router`] until dropped. `axum::serve` has no timeouts or connection limit.
@@ -40,6 +48,7 @@ pub async fn serve_within(
     mut listener: TcpListener,
     router: Router,
 ) -> Infallible {
+    let router = router.layer(map_response(forbid_caching));
     let mut connections = Connections::<JoinHandle<()>>::new(connections);
     let (ends, mut ended) = mpsc::unbounded_channel();
     let mut number = 0;
@@ -73,21 +82,27 @@ pub async fn serve_within(
     }
 }
 
+/// A cache may keep a 200 or a 404 that says nothing. A 404 or a last page is outdated within a
+/// height, and even a verdict's answer changes if its network is continued.
+async fn forbid_caching(mut response: Response) -> Response {
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
 async fn converse(stream: TcpStream, peer: Peer, router: Router) -> anyhow::Result<()> {
     // Otherwise an event can wait 40 ms for the acknowledgement of the one before.
     stream.set_nodelay(true)?;
-    // Events are small, so no write would block for minutes after their client has vanished.
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::WRITE_TIMEOUT))?;
-    let mut stream = TimeoutWriter::new(stream);
-    stream.set_timeout(Some(limits::WRITE_TIMEOUT));
-    let service = TowerToHyperService::new(Extension(peer).layer(router));
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::UNREAD_TIMEOUT))?;
+    let half_close = HalfClose::default();
+    let stream = Watched::new(stream, half_close.clone());
+    let service = TowerToHyperService::new((Extension(peer), Extension(half_close)).layer(router));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(limits::HEAD_TIMEOUT)
+        .half_close(true)
         .max_buf_size(limits::HEAD_BYTES)
         // Bodies are then queued, not copied, so each keeps its lease until it is sent.
         .writev(true)
-        .serve_connection(TokioIo::new(Box::pin(stream)), service);
+        .serve_connection(TokioIo::new(stream), service);
     Ok(connection.await?)
 }

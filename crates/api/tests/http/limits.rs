@@ -5,7 +5,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use lattice_api::{limits, wire::ErrorCode};
 use std::{net::SocketAddr, sync::atomic::Ordering};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpSocket, TcpStream},
 };
 
@@ -119,7 +119,9 @@ async fn event_streams_are_freed_when_their_clients_vanish() {
     assert_eq!(client.events(None).await.err().unwrap().code(), Some(ErrorCode::Busy));
     network.dispute(1, 300).await;
     let resumed = eventually(async || client.events(None).await.ok().map(drop));
-    tokio::time::timeout(3 * limits::WRITE_TIMEOUT, resumed).await.expect("they keep their places");
+    tokio::time::timeout(3 * limits::SILENCE_TIMEOUT, resumed)
+        .await
+        .expect("they keep their places");
 }
 
 const PROOF: &str = "POST /v1/proofs HTTP/1.1\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{}";
@@ -196,4 +198,57 @@ async fn reads_that_wait_in_a_halt_leave_their_address_connections_for_others() 
         answer.contains("nothing has become final").then_some(())
     };
     eventually(is_refused_at_once).await;
+}
+
+#[tokio::test]
+async fn a_client_that_closes_its_sending_side_gets_its_answer_and_its_events() {
+    let network = Network::ready().await;
+    let half_closed = async |path: &str| {
+        let mut stream = connect(&network, MODEST).await;
+        stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        BufReader::new(stream).lines()
+    };
+    for path in ["/v1/verdicts", "/metrics", "/v1/validators/0", "/"].repeat(5) {
+        let status = half_closed(path).await.next_line().await.unwrap();
+        assert_eq!(status.as_deref(), Some("HTTP/1.1 200 OK"), "{path}");
+    }
+    let mut events = half_closed("/v1/events").await;
+    tokio::time::sleep(3 * limits::CLIENT_CHECKED_EVERY).await;
+    network.dispute(1, 300).await;
+    while events.next_line().await.unwrap().expect("the stream ended") != "event: dispute" {}
+}
+
+#[tokio::test]
+async fn a_reader_whose_window_stays_shut_for_long_gets_the_whole_answer() {
+    // The kernel takes all of the first at once, and only a part of the second.
+    let read = async |bytes: usize| {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = connect_to(listener.local_addr().unwrap(), MODEST).await;
+        let router = axum::Router::new().fallback(async move || vec![b'x'; bytes]);
+        tokio::spawn(lattice_api::serve(listener, router));
+        stream.write_all(STATUS.as_bytes()).await.unwrap();
+        tokio::time::sleep(limits::SILENCE_TIMEOUT + 4 * limits::CLIENT_CHECKED_EVERY).await;
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.unwrap();
+        assert_eq!(answer.split_once("\r\n\r\n").unwrap().1.len(), bytes);
+    };
+    tokio::join!(read(300 << 10), read(16 << 20));
+}
+
+#[tokio::test]
+async fn no_answer_may_be_served_from_a_cache() {
+    let network = Network::ready().await;
+    let routes: serde_json::Value = serde_json::from_str(&lattice_api::openapi()).unwrap();
+    let paths = routes["paths"].as_object().unwrap().keys().map(String::as_str);
+    for path in paths.chain(["/", "/validators", "/assets/live.js", "/nothing", "/v1/status?x"]) {
+        let path = ["{shard}", "{slot}", "{validator}"]
+            .iter()
+            .fold(path.to_owned(), |path, key| path.replace(key, "0"));
+        let url = format!("http://{}{path}", network.members[0].address);
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let answer = http.get(url).send().await.unwrap();
+        let rule = answer.headers().get("cache-control").map(|it| it.to_str().unwrap());
+        assert!(matches!(rule, Some("no-store" | "no-cache")), "{path}: {rule:?}");
+    }
 }
