@@ -6,10 +6,10 @@
 
 use super::{
     Courier,
-    letter::{Call, Content, Letter, Post, Sender},
+    letter::{Call, Content, LETTER_BYTES, Letter, Post, SEAL_VERSION, Sender},
 };
 use crate::node::finalization_of;
-use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
+use lattice_link::Socket;
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Anchor, Certificate, Header, Notarized, VoteKind, era_of};
 use std::net::SocketAddr;
@@ -62,9 +62,9 @@ impl Courier {
             let letter = post.write(caller, era, Content::Lock(Box::new(lock.into())));
             post.deliver(caller.peer, &letter, socket);
         }
-        let shown = self.continuation_after(anchor).filter(|_| post.version == MESSAGES_VERSION)?;
+        let shown = self.continuation_after(anchor).filter(|_| post.version == SEAL_VERSION)?;
         let letter = post.write(caller, era, Content::Continued(Box::new(shown)));
-        (letter.len() <= DATAGRAM_BYTES).then(|| post.deliver(caller.peer, &letter, socket))
+        (letter.len() <= LETTER_BYTES).then(|| post.deliver(caller.peer, &letter, socket))
     }
 
     /// The last certificates of `era` that the anchor keeps.

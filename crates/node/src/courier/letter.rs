@@ -3,10 +3,17 @@
 //! A letter's source and the seat that it names can be forged. So each side gives the other a
 //! *token*, which it sends to one place only, and which seals the other's next letter. Until a sender
 //! has shown one, it gets no work done, and one answer of no more bytes than it sent.
+//!
+//! A witness may run any release, so these bytes stay as 0.6.0 wrote them (`docs/formats.md`). They hold
+//! only this module's types and those of proofs, which clients rely on too. A later release may add a
+//! [`Content`] at the end, which earlier ones ignore, and may put what it likes in a [`Word`].
+
+#[cfg(test)]
+mod vectors;
 
 use super::{locks::ShownLock, parts::Part, successors::Continuation};
 use crate::{leavers::Word, peer::Peer};
-use lattice_link::Socket;
+use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_protocol::{Digest, ValidatorId};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use serde::{Deserialize, Serialize};
@@ -14,6 +21,11 @@ use std::net::SocketAddr;
 
 /// Where a link's datagram has its version.
 pub const MARK: [u8; 2] = [0xff; 2];
+/// That of the link in 0.6.0. It no longer rises with the link's.
+pub const SEAL_VERSION: u16 = 5;
+/// The longest datagram that every release takes.
+pub const LETTER_BYTES: usize = 1232;
+const _: () = assert!(LETTER_BYTES <= DATAGRAM_BYTES);
 /// Room for the mark, the seal and a letter without its parts.
 pub const ENVELOPE_BYTES: usize = 48;
 
@@ -62,6 +74,7 @@ pub enum Content {
     Lock(Box<ShownLock>),
     /// "Send it again, with this token."
     LockWanted,
+    /// It holds the link's requests, so it opens only where the link would.
     Word(Word),
     /// To a node whose history was given up, under that history's id.
     Continued(Box<Continuation>),
@@ -107,7 +120,7 @@ fn short_hash(parts: &[&[u8]]) -> Seal {
 
 /// Writes and opens one node's letters.
 pub struct Post<'a> {
-    /// Of the messages. No letter opens under another.
+    /// Of the seal. No letter opens under another.
     pub version: u16,
     /// The same goes for this id.
     pub history: &'a Digest,
@@ -126,15 +139,17 @@ impl Post<'_> {
         token.try_into().expect("ten bytes")
     }
 
-    fn seal(&self, token: &Token, letter: &[u8]) -> Seal {
-        short_hash(&[&self.version.to_be_bytes(), &self.history.0, token, letter])
+    fn seal(&self, token: &Token, letter: &Letter, bytes: &[u8]) -> Seal {
+        let is_word = matches!(letter.content, Content::Word(_));
+        let version = if is_word { MESSAGES_VERSION } else { self.version };
+        short_hash(&[&version.to_be_bytes(), &self.history.0, token, bytes])
     }
 
     /// Takes any bytes.
     pub fn open(&self, datagram: &[u8], source: SocketAddr) -> Option<(Sender, Letter)> {
         let (seal, bytes) = datagram.strip_prefix(&MARK)?.split_first_chunk()?;
         let letter: Letter = postcard::from_bytes(bytes).ok()?;
-        let is_sealed_with = |token| *seal == self.seal(&token, bytes);
+        let is_sealed_with = |token| *seal == self.seal(&token, &letter, bytes);
         let seats = self.known.current().seats();
         let seat = |seat: ValidatorId| seats.contains(seat).then_some(Peer::Seat(seat));
         let addressee = seat(u16::from_be_bytes(letter.addressed_as)).unwrap_or(Peer::At(source));
@@ -158,8 +173,9 @@ impl Post<'_> {
 
     fn write_with(&self, [token, theirs]: [Token; 2], era: u64, content: Content) -> Vec<u8> {
         let (from, addressed_as) = (self.me.unwrap_or(NO_SEAT), [theirs[0], theirs[1]]);
-        let letter = encoded(&Letter { from, era, token, addressed_as, content });
-        [&MARK[..], &self.seal(&theirs, &letter), &letter].concat()
+        let letter = Letter { from, era, token, addressed_as, content };
+        let bytes = encoded(&letter);
+        [&MARK[..], &self.seal(&theirs, &letter, &bytes), &bytes].concat()
     }
 
     pub fn send(&self, to: Sender, content: Content, socket: &mut dyn Socket) {

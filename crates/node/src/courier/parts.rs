@@ -1,7 +1,6 @@
 //! Handovers cut into parts that each fit a datagram, and each follow from the one before.
 
-use super::letter::{Call, Content, ENVELOPE_BYTES, encoded};
-use lattice_link::DATAGRAM_BYTES;
+use super::letter::{Call, Content, ENVELOPE_BYTES, LETTER_BYTES, encoded};
 use lattice_protocol::{Change, Digest, Handover};
 use lattice_store::StoredSuccession;
 use serde::{Deserialize, Serialize};
@@ -42,7 +41,7 @@ pub fn burst(known: &StoredSuccession, era: u64, call: Call) -> Vec<Content> {
                 break;
             }
             burst.push(Vec::new());
-            room = DATAGRAM_BYTES - ENVELOPE_BYTES;
+            room = LETTER_BYTES - ENVELOPE_BYTES;
         }
         room = room.saturating_sub(size);
         burst.last_mut().expect("one has just been begun").push(part);
