@@ -66,8 +66,9 @@ impl fmt::Display for Wait {
                 write!(
                     f,
                     "the network waits for nodes whose memory is intact: it has {intact} of \
-                     {needed}. Those that are new, restored, moved or wiped do not count, and those \
-                     that have restarted count only as a whole quorum. "
+                     {needed}. Those that are new, restored, moved or wiped do not count, those that \
+                     have restarted count only as a whole quorum, and those with files of 0.5.0 or \
+                     earlier only once all have answered. "
                 )?;
                 match silent {
                     0 => write!(f, "All have answered, so if this lasts, see"),
@@ -76,8 +77,8 @@ impl fmt::Display for Wait {
                 write!(
                     f,
                     " the help of `lattice init` if no node has run under this genesis file, of \
-                     `lattice trust` if records were only moved, or of `lattice genesis` on \
-                     --continue if they are from backups"
+                     `lattice trust` if records were only moved or upgraded, or of `lattice \
+                     genesis` on --continue if they are from backups"
                 )
             }
             Self::Hold { seconds_left } => write!(

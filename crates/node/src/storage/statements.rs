@@ -73,7 +73,9 @@ pub fn init_record(
         (Claim::Lost, Found::Nothing | Found::Record(_)) => {
             begin_log(signing, genesis.history(), me).map(Ok)
         }
-        (Claim::First | Claim::Own | Claim::Trusted, _) => Ok(Err(Begun::Initialised)),
+        (Claim::First | Claim::Own | Claim::Trusted | Claim::Inherited, _) => {
+            Ok(Err(Begun::Initialised))
+        }
         _ => Ok(Err(Begun::Forgotten)),
     }
 }
@@ -88,8 +90,8 @@ fn free_if_unused(
     let Err(StoreError::OtherSigner { network: other, .. }) = opened else { return Ok(()) };
     let (_, found) = SigningStore::open(signing.clone(), &other, me)?;
     let (record, claim) = claims::decode(&found)?;
-    let is_unused =
-        record == SigningRecord::default() && matches!(claim, Claim::First | Claim::Lost);
+    let is_unused = record == SigningRecord::default()
+        && matches!(claim, Claim::First | Claim::Inherited | Claim::Lost);
     if is_unused { reset(signing.clone(), &other, me) } else { Ok(()) }
 }
 
@@ -102,11 +104,12 @@ pub fn trust_record(
 ) -> Result<Result<(), Incomplete>, NodeError> {
     let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
     let (record, claim) = claims::decode(&found)?;
+    // An early release kept votes in its journal, which the node adds to such a record.
+    let is_partial = claim == Claim::Inherited && matches!(found, Found::Unproven(_));
     match claim {
         Claim::RolledBack => Ok(Err(Incomplete::RolledBack)),
         Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
-        // An early release kept votes in its journal, which the node adds to such a record.
-        _ if claim != Claim::Inherited && has_later_vote(folder, genesis, me, &record) => {
+        _ if !is_partial && has_later_vote(folder, genesis, me, &record) => {
             Ok(Err(Incomplete::RolledBack))
         }
         _ => trust(signing, genesis.history(), me).map(Ok),

@@ -85,22 +85,31 @@ impl Replica {
             let unexposable = voted.values().filter(|&&view| view == 0).count() + own;
             rolled_back.len() + unexposable >= 2 * seats.quorum() - seats.count()
         };
-        let claim = if self.claim != Claim::RolledBack
+        let (claim, remedy) = if self.claim != Claim::RolledBack
             && self.released_hold().is_some_and(|it| !it.shown.is_empty())
             && can_be_a_rival(0)
         {
-            Claim::RolledBack
-        } else if self.claim == Claim::Own
+            (
+                Claim::RolledBack,
+                "Continue the network from a witness's folder, with `lattice genesis`",
+            )
+        } else if matches!(self.claim, Claim::Own | Claim::Inherited)
             && !self.hold.run.was_trusted
             && self.may_have_lost_a_released_hold()
             && !rolled_back.is_empty()
             && can_be_a_rival(1)
         {
-            Claim::Lost
+            (
+                Claim::Lost,
+                "Its data folder is lost. If it has not gone back too, run `lattice trust`",
+            )
         } else {
             return;
         };
-        tracing::warn!("the previous release may have voted beside disks that had gone back");
+        tracing::warn!(
+            "under release 0.5.0 this node may have voted in a hold, beside disks that had gone back, so \
+             its signing record does not count. {remedy}"
+        );
         self.join_anew();
         self.save_claim(claim);
     }
@@ -110,7 +119,7 @@ impl Replica {
         let seats = self.committee.seats();
         let just_a_third = 2 * seats.quorum() - seats.count()..=seats.faulty();
         just_a_third.contains(&self.hold.records.rolled_back.len())
-            && matches!(self.claim, Claim::Own | Claim::First)
+            && matches!(self.claim, Claim::Own | Claim::First | Claim::Inherited)
             && !self.hold.run.was_trusted
     }
 

@@ -29,7 +29,8 @@ pub enum Claim {
     Own,
     /// It is known to lack votes: a peer has shown one, or it was reset or damaged.
     RolledBack,
-    /// An earlier release left it, and nothing says whether it is a copy.
+    /// Release 0.5.0 or an earlier one left it. It may be a copy, or have witnesses that still run such a
+    /// release and cannot be heard. So it counts only once all have answered.
     Inherited,
     /// Its operator has made it for the start of a history, and the node has not joined since.
     First,
