@@ -1,9 +1,11 @@
 use crate::{
     config::{Config, Sources},
-    data_folder, lending, node, signing_record,
+    data_folder,
+    giving_up::GiveUp,
+    lending, node, signing_record,
 };
-use anyhow::{anyhow, ensure};
-use lattice_node::{Begun, NodeError, check_history, has_begun_in, init_record};
+use anyhow::{anyhow, bail, ensure};
+use lattice_node::{Begun, Node, NodeError, check_history, has_begun_in, init_record};
 use lattice_store::{Archive, FolderDisk, Known, NO_SEAT, Owner, label_folder};
 use std::{
     io::{self, Write},
@@ -21,12 +23,17 @@ It is your word that this validator has never voted under this genesis file. So 
 that has lost its files, and never from a script that runs at every start. Such a node, and a new
 operator's, only needs starting: it learns from its peers how far the network is.
 
+If a continued file gives up verdicts that this node holds, it refuses until --give-up names their number.
+It then moves a history that is past the anchor to a folder `set-aside-N` inside the data folder.
+
 Examples:
   lattice init --key alice.key
   lattice init --config node.toml")]
 pub struct Args {
     #[command(flatten)]
     settings: Sources,
+    #[command(flatten)]
+    give_up: GiveUp,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -50,32 +57,40 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
+    let lost = Node::verdicts_given_up(&genesis, folder.clone())?;
     // Only now can a reset still come first: after one, a record that has begun is in doubt.
-    check_history(&genesis, folder.clone()).map_err(|error| match error {
-        NodeError::OffAnchor => anyhow!(
+    let is_past_the_anchor = match check_history(&genesis, folder.clone()) {
+        Err(NodeError::OffAnchor) => bail!(
             "the data folder holds a history that had forked from the one that the genesis file \
              continues. To set it aside, run `lattice reset` with `--forget-history`, and then \
              this command again"
         ),
-        other => other.into(),
-    })?;
-    ensure!(!has_begun_in(folder.clone(), &genesis)?, refusal(Begun::Stored));
+        Err(NodeError::BeyondAnchor { .. }) if lost > 0 => true,
+        checked => checked.map(|()| false)?,
+    };
+    ensure!(is_past_the_anchor || !has_begun_in(folder.clone(), &genesis)?, refusal(Begun::Stored));
+    args.give_up.confirm(lost.max(Node::verdicts_given_up_aside(&genesis, &*folder)))?;
     // Its journal has lost these, and the node would take the new history's for a fork.
     let anchor = genesis.genesis().anchors.last();
     let passed = anchor.filter(|it| Archive::verdicts_after(folder, it.last_header()) > 0);
-    ensure!(
-        passed.is_none_or(|it| ownership.validator.is_some_and(|own| it.is_made_from(own))),
-        "the data folder holds verdicts that the genesis file gives up. To set them aside, run \
-         `lattice reset` with `--forget-history`, and then this command again"
-    );
+    let is_source = anchor.zip(ownership.validator).is_some_and(|(it, own)| it.is_made_from(own));
 
     lending::for_the_node((&config.data, &path), || {
         let held = Arc::new(FolderDisk::open(&config.data)?);
         let record = Arc::new(signing_record::open_for_command(&config, &path)?);
+        // A record that has begun beside such a folder could not start its node.
+        if is_past_the_anchor {
+            held.set_history_aside(&config.data)?;
+        }
         signing_record::leave_earlier_history(&record, &genesis)?;
         init_record(record, &genesis, seat.unwrap_or(NO_SEAT))?.map_err(refusal)?;
-        // Only now is it known that they are not the new history's. A reset would take its only ledger.
-        passed.map_or(Ok(()), |it| Archive::cut_back(held.clone(), it.last_header()))?;
+        // Only now is it known that they are not the new history's.
+        match passed.filter(|_| !is_past_the_anchor) {
+            // This folder has the only ledger at the anchor.
+            Some(anchor) if is_source => Archive::cut_back(held.clone(), anchor.last_header())?,
+            Some(_) => _ = held.set_history_aside(&config.data)?,
+            None => {}
+        }
         Ok(owner.map_or(Ok(()), |_| label_folder(&config.data, owner))?)
     })?;
     let (who, flags) = match seat {

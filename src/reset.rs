@@ -2,12 +2,13 @@ use crate::{
     config::{Config, Sources},
     data_folder::recognise,
     genesis,
+    giving_up::GiveUp,
     keyring::KeyFiles,
     lending, signing_record,
     upgrade::ratchet,
 };
 use anyhow::{bail, ensure};
-use lattice_node::{NodeError, anchor_in, check_history, has_begun_in};
+use lattice_node::{Node, NodeError, anchor_in, check_history, has_begun_in};
 use lattice_protocol::{Anchor, Committee, Secret};
 use lattice_store::{FolderDisk, FolderView, SigningFile};
 use std::{
@@ -28,6 +29,8 @@ No proof of the old history passes there, and no validator that was left out can
 With the same one it fetches the history from its peers, which is how a node leaves a fork. If too few
 have kept theirs, the network waits. To mend a node, it is enough to delete its data folder.
 
+With a continued one that gives up some of the folder's verdicts, it needs their number in --give-up.
+
 Examples:
   lattice reset --key alice.key --forget-history
   lattice reset --config node.toml --forget-history")]
@@ -40,6 +43,8 @@ pub struct Args {
     /// Reset although keys have changed, so that this genesis file is no use without the history
     #[arg(long)]
     undo_changes: bool,
+    #[command(flatten)]
+    give_up: GiveUp,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -56,6 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
     let folder = Arc::new(FolderView::open(&config.data)?);
+    args.give_up.confirm(Node::verdicts_given_up(&genesis, folder.clone())?)?;
     // This release's node refuses such a folder before it takes it, and the previous one would delete it.
     let is_given_up = genesis.genesis().anchors.last().is_some_and(Anchor::is_tagged)
         && matches!(

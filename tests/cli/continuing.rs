@@ -228,8 +228,7 @@ async fn continue_after_being_overtaken(hasty: std::ops::Range<usize>) {
         format!("{command} {} --genesis {file}", homes.flags(node))
     };
     for node in hasty.clone() {
-        homes.folder.run(&with(&homes, "reset --forget-history", "stale", node), 0);
-        homes.folder.run(&with(&homes, "init", "stale", node), 0);
+        homes.folder.run(&with(&homes, "init --give-up 1", "stale", node), 0);
         homes.start_with(node, &["--genesis", "stale"]);
     }
     for node in hasty.clone() {
@@ -270,8 +269,7 @@ async fn nor_does_it_if_all_others_have_reset_for_it() {
 
 /// The file's own folder has stopped, so nothing says that the file is out of date.
 #[tokio::test]
-#[should_panic(expected = "gives up a verdict that was served after the file was made")]
-async fn known_issue_nor_does_a_file_that_only_the_others_have_overtaken() {
+async fn nor_does_a_file_that_only_the_others_have_overtaken() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     (0..4).for_each(|node| homes.kill(node));
@@ -282,11 +280,28 @@ async fn known_issue_nor_does_a_file_that_only_the_others_have_overtaken() {
     start(&mut homes, 2..4).await;
     homes.until(1, async |api| Some(api.status().await.ok()?.ready)).await;
     homes.folder.run(&format!("submit --key p.key --slot 2 --node {}", homes.address(1)), 0);
-    homes.kill(1);
-    let with_new_file = |command| format!("{command} {} --genesis next.json", homes.flags(1));
-    homes.folder.says(&with_new_file("init"), 2, "keep that file and reset no node");
-    let code = homes.folder.exit_code(&with_new_file("reset --forget-history"));
-    assert_ne!(code, 0, "it gives up a verdict that was served after the file was made");
+    for node in 1..4 {
+        homes.until(node, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    }
+    (1..4).for_each(|node| homes.kill(node));
+    homes.shell("mv genesis.json first.json; mv next.json genesis.json");
+    let on = |node, command| format!("{command} {}", homes.flags(node));
+    homes.folder.says(&on(1, "init"), 2, "keep that file and reset no node");
+    // A reset under the old file sees no anchor.
+    homes.folder.run(&on(2, "reset --forget-history --genesis first.json"), 0);
+    for (node, command) in [
+        (1, "reset --forget-history"),
+        (1, "reset --forget-history --give-up 2"),
+        (1, "init --give-up 0"),
+        (2, "init"),
+    ] {
+        homes.folder.says(&on(node, command), 2, "`--give-up 1`");
+    }
+    (1..4).for_each(|node| _ = homes.folder.run(&on(node, "init --give-up 1"), 0));
+    homes.shell("test -s 1/data/set-aside-1/last-final");
+    start(&mut homes, 0..4).await;
+    homes.serve(1).await;
+    assert!(homes.client(0).verdict(0, 2).await.unwrap().is_none());
 }
 
 /// Passes a motion that gives seat 3 away. It comes into force only once the newcomer runs.
@@ -390,7 +405,9 @@ async fn a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() 
     let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next";
     homes.folder.says(forced, 0, "later verdicts, which its journal has lost");
     homes.shell("mv next genesis.json");
-    (0..4).for_each(|node| homes.init(node));
+    homes.folder.says(&format!("init {}", homes.flags(0)), 2, "`--give-up 1`");
+    homes.folder.run(&format!("init {} --give-up 1", homes.flags(0)), 0);
+    (1..4).for_each(|node| homes.init(node));
     start(&mut homes, 0..4).await;
     homes.serve(1).await;
     homes

@@ -17,7 +17,7 @@ pub enum NodeError {
          file's history. Check that the file is the one that the other operators use, and that \
          `lattice init` has passed on the folder from which it was made. If the network has gone on \
          under the old file since then, keep that file and reset no node. Otherwise they have given those \
-         heights up: keep a copy of the folder, and run `lattice reset`"
+         heights up: keep a copy of the folder, and run `lattice reset`, which says how many verdicts that loses"
     )]
     BeyondAnchor { view: u64 },
     #[error(

@@ -4,6 +4,7 @@
 //! when history is given up, and no crash can leave one half converted.
 
 mod anchoring;
+mod giving_up;
 
 pub use anchoring::anchor_in;
 

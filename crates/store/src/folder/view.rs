@@ -134,4 +134,8 @@ impl Disk for FolderView {
     fn label(&self) -> Option<Owner> {
         self.label.owner()
     }
+
+    fn set_aside(&self) -> Vec<Arc<dyn Disk>> {
+        super::aside::views_in(&self.path)
+    }
 }

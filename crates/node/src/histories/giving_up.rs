@@ -1,0 +1,70 @@
+//! How many verdicts a data folder would lose by passing an anchor (`docs/recovery.md`, rule A4).
+//!
+//! A quorum has the notarization of every served verdict on disk, and the rest are too few to begin a
+//! history. So if each operator must name this number, no continuation loses a verdict unawares.
+
+use super::Batches;
+use crate::{Node, NodeError, record::Record};
+use lattice_ordering::CertifiedBallot;
+use lattice_protocol::{Anchor, Committee, Digest};
+use lattice_store::{Archive, Disk, Journaled};
+use std::sync::Arc;
+
+impl Node {
+    /// Those that may have been served, and that the genesis file does not keep. It writes nothing.
+    pub fn verdicts_given_up(genesis: &Committee, folder: Arc<dyn Disk>) -> Result<u64, NodeError> {
+        count(genesis, folder, 0)
+    }
+
+    /// The same for the folders inside it, in which a reset may have hidden them. Only the last
+    /// anchor counts, since the earlier ones have been passed, and a damaged folder shows nothing.
+    pub fn verdicts_given_up_aside(genesis: &Committee, folder: &dyn Disk) -> u64 {
+        let last = genesis.genesis().anchors.len().saturating_sub(1);
+        let counts = folder.set_aside().into_iter().flat_map(|it| count(genesis, it, last));
+        counts.max().unwrap_or(0)
+    }
+}
+
+/// Zero for a folder that is only of histories before the `first`.
+fn count(genesis: &Committee, folder: Arc<dyn Disk>, first: usize) -> Result<u64, NodeError> {
+    let anchors = &genesis.genesis().anchors;
+    let Some(last) = anchors.len().checked_sub(1) else { return Ok(0) };
+    let journal = Journaled::read(&*folder, genesis.id())?.map(|it| it.records).unwrap_or_default();
+    let (mut certified, mut records) = (Vec::new(), Vec::new());
+    for bytes in journal {
+        match postcard::from_bytes(&bytes)? {
+            Record::Certified(it) => certified.push((*genesis.id(), it)),
+            Record::ReleasedCertificate(it) => certified.push((*genesis.id(), it.into())),
+            Record::Continued(history, it) => certified.push((history, it)),
+            other => records.push(other),
+        }
+    }
+    // One that the file does not name was begun beside the last.
+    let place = |history: &Digest| genesis.histories().iter().position(|it| it == history);
+    let latest = certified.iter().map(|(history, _)| place(history).unwrap_or(last));
+    let latest = latest.max().unwrap_or(last);
+    if latest < first {
+        return Ok(0);
+    }
+    // A folder that has followed the file's own history has passed the anchor already.
+    let Some(anchor) = anchors.get(latest) else { return Ok(0) };
+    let batches = Batches::of(&records);
+    let given_up = certified.iter().filter(|(history, CertifiedBallot { ballot, .. })| {
+        ballot.kind.is_binding()
+            && history != genesis.history_at(ballot.view)
+            && place(history).is_none_or(|it| it == latest)
+    });
+    let journaled = given_up.map(|(_, it)| batches.verdicts_beyond(anchor, it.ballot.header));
+    Ok(journaled.fold(Archive::verdicts_after(folder, anchor.last_header()), u64::max))
+}
+
+impl Batches {
+    /// The history that went on may have passed over the anchor's notarized batch.
+    fn verdicts_beyond(&self, anchor: &Anchor, tip: Digest) -> u64 {
+        let Some(reached) = self.headers.get(&tip) else { return 0 };
+        let last = anchor.last_header();
+        let has_last = self.lineage(tip).any(|(_, it)| it.verdict_root == last.verdict_root);
+        let shared = if has_last { last } else { &anchor.header };
+        reached.verdict_count.saturating_sub(shared.verdict_count)
+    }
+}
