@@ -7,6 +7,7 @@
 
 mod ancestors;
 mod calling;
+mod continuation;
 mod credentials;
 mod era_poll;
 mod forgers;
@@ -15,10 +16,12 @@ mod intake;
 mod letter;
 mod locks;
 mod parts;
+mod queue;
 mod released;
 mod successors;
 mod testimony;
 
+pub use continuation::{Continuation, PastCommittees};
 pub use era_poll::is_latest_era;
 pub use letter::{Sender, Token};
 pub use testimony::Testimony;
@@ -28,12 +31,13 @@ use calling::Calls;
 use credentials::Credentials;
 use gossip::Gossip;
 use intake::{Intake, Supplier};
-use lattice_link::{MESSAGES_VERSION, Socket};
+use lattice_link::Socket;
 use lattice_ordering::Ballot;
 use lattice_protocol::{Handover, Seats, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
-use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post};
+use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post, SEAL_VERSION};
 use locks::Locks;
+use queue::Queue;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use std::{collections::BTreeMap, net::SocketAddr, sync::OnceLock};
 use successors::Successors;
@@ -54,7 +58,16 @@ pub struct Courier {
     /// Whether the genesis file's last anchor does.
     ends_in_a_draft: OnceLock<bool>,
     credentials: Credentials,
+    queue: Queue,
     budget: Budget,
+}
+
+/// A letter whose seal is true.
+struct Opened {
+    sender: Sender,
+    letter: Letter,
+    /// It has the seal of release 0.5.0.
+    is_released: bool,
 }
 
 impl Courier {
@@ -65,7 +78,7 @@ impl Courier {
         now: Instant,
     ) -> Self {
         let (mut rng, intake) = (StdRng::from_seed(seed), Intake::new(succession));
-        let (calls, ahead, gossip, locks, successors, ends_in_a_draft, credentials) =
+        let (calls, ahead, gossip, locks, successors, ends_in_a_draft, credentials, queue) =
             <_>::default();
         let (salt, budget) = (rng.random(), Budget::new(now));
         Self {
@@ -80,6 +93,7 @@ impl Courier {
             successors,
             ends_in_a_draft,
             credentials,
+            queue,
             budget,
         }
     }
@@ -147,15 +161,40 @@ impl Courier {
         now: Instant,
         socket: &mut dyn Socket,
     ) -> Option<(Sender, Word)> {
-        let Some((sender, Letter { from, era, content, .. })) = self.post().open(datagram, source)
-        else {
-            self.answer_released_call((datagram, source), now, socket);
+        let Some(opened) = self.open(datagram, source) else {
             self.answer_earlier_history((datagram, source), now, socket);
             return None;
         };
-        if matches!(content, Content::Parts { .. } | Content::Lock(_) | Content::Continued(_)) {
-            self.ask_for_credential_if_crowded((sender, from), now, socket);
+        let Opened { sender, ref letter, is_released } = opened;
+        if let Content::Parts { .. } | Content::Lock(_) | Content::Continued(_) = letter.content
+            && !is_released
+        {
+            self.ask_for_credential_if_crowded((sender, letter.from), now, socket);
         }
+        if self.put_off((sender, letter), (datagram, source), now) {
+            return None;
+        }
+        self.read(opened, now, socket)
+    }
+
+    fn open(&self, datagram: &[u8], source: SocketAddr) -> Option<Opened> {
+        let own = self.post().open(datagram, source);
+        let is_released = own.is_none();
+        let (sender, letter) = own.or_else(|| self.open_released(datagram, source))?;
+        Some(Opened { sender, letter, is_released })
+    }
+
+    fn read(
+        &mut self,
+        Opened { sender, letter, is_released }: Opened,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) -> Option<(Sender, Word)> {
+        if is_released {
+            self.read_released((sender, letter), now, socket);
+            return None;
+        }
+        let Letter { from, era, content, .. } = letter;
         match content {
             Content::Call(call) => self.on_call((sender, from), era, call, now, socket),
             Content::Parts { parts, ends_burst } if sender.is_proven && era > self.era() => {
@@ -176,7 +215,7 @@ impl Courier {
             }
             Content::Lock(lock) => self.take_lock((sender, era), *lock, now, socket),
             Content::LockWanted if sender.is_proven => self.send_lock(sender, socket),
-            Content::Continued(shown) => self.take_continuation(sender, &shown, now),
+            Content::Continued(shown) => self.take_continuation(sender, *shown, now, socket),
             Content::CredentialWanted => self.show_credential(sender, socket),
             Content::Credential(tag) => self.take_credential((sender, from), tag),
             Content::Parts { .. } | Content::LockWanted => {}
@@ -233,7 +272,7 @@ impl Courier {
 
     fn post(&self) -> Post<'_> {
         let (known, history) = (self.succession(), self.succession().first().history());
-        Post { version: MESSAGES_VERSION, history, me: self.me, salt: &self.salt, known }
+        Post { version: SEAL_VERSION, history, me: self.me, salt: &self.salt, known }
     }
 
     fn seats(&self) -> &Seats {

@@ -127,7 +127,8 @@ pub(crate) struct Published {
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
     /// From a client, until the node's next tick.
-    pub testimony: Option<crate::courier::Testimony>,
+    pub testimony: Option<crate::Testimony>,
+    pub past_committees: Arc<crate::PastCommittees>,
     roster: Option<RosterState>,
     roll_call_until: Option<Instant>,
     attendance: Option<Attendance>,
@@ -171,6 +172,7 @@ impl Handle {
             fork: None,
             outdated: None,
             testimony: None,
+            past_committees: <_>::default(),
             roster: None,
             roll_call_until: None,
             attendance: None,

@@ -116,7 +116,7 @@ pub async fn find_seat_beside_clients(
     loop {
         while let Some((handovers, finality)) = shown_by_clients() {
             shown = finality.clone().or(shown);
-            courier.hear(Testimony { handovers, finality });
+            courier.hear(Testimony { handovers, finality, continued: None });
         }
         let now = Instant::now();
         if let Some(known) = courier.settled(now)?

@@ -54,7 +54,7 @@ pub struct Notarized {
 
 /// All that an anchor adds to the id before it, but for the ends of its eras. A node of that history has
 /// those itself, and they would not fit a datagram.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Descent {
     finalized: Digest,
     notarized: Digest,

@@ -6,7 +6,7 @@
 
 use super::{
     Courier,
-    letter::{Call, Content, LETTER_BYTES, Letter, Post, SEAL_VERSION, Sender},
+    letter::{Call, Content, Letter, Post, SEAL_VERSION, Sender},
 };
 use crate::node::finalization_of;
 use lattice_link::Socket;
@@ -63,8 +63,8 @@ impl Courier {
             post.deliver(caller.peer, &letter, socket);
         }
         let shown = self.continuation_after(anchor).filter(|_| post.version == SEAL_VERSION)?;
-        let letter = post.write(caller, era, Content::Continued(Box::new(shown)));
-        (letter.len() <= LETTER_BYTES).then(|| post.deliver(caller.peer, &letter, socket))
+        post.send_if_it_fits(caller, era, Content::Continued(Box::new(shown)), socket);
+        Some(())
     }
 
     /// The last certificates of `era` that the anchor keeps.

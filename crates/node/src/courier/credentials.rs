@@ -6,6 +6,7 @@
 
 use super::{
     Courier, Token,
+    forgers::Forgers,
     letter::{Content, Sender},
 };
 use crate::peer::Peer;
@@ -35,10 +36,17 @@ impl Courier {
         socket: &mut dyn Socket,
     ) {
         let may_be_a_witness = from.is_proven && self.seats().contains(seat) && self.heeds_locks();
-        let all = [&self.intake.forgers, &self.locks.unreadable, &self.successors.unreadable];
-        if may_be_a_witness && all.iter().any(|forgers| forgers.is_crowded_out(from.peer, now)) {
+        let is_crowded_out = |forgers: &&Forgers| {
+            forgers.is_crowded_out(from.peer, now)
+                || (!self.queue.is_empty() && forgers.is_a_stranger(from.peer))
+        };
+        if may_be_a_witness && self.all_forgers().iter().any(is_crowded_out) {
             self.post().send(from, Content::CredentialWanted, socket);
         }
+    }
+
+    pub(super) fn all_forgers(&self) -> [&Forgers; 3] {
+        [&self.intake.forgers, &self.locks.unreadable, &self.successors.unreadable]
     }
 
     /// Only an asker at a seat's own address gets one.

@@ -35,9 +35,19 @@ impl Forgers {
         holder.map_or(peer, |(&seat, _)| seat.into())
     }
 
-    /// Whether it is a stranger, and others have used up the checks for those.
+    pub fn is_a_stranger(&self, peer: Peer) -> bool {
+        self.charged_for(peer).seat().is_none()
+    }
+
+    pub fn has_checks_for_strangers(&self, count: usize, now: Instant) -> bool {
+        self.strangers.room(STRANGERS, now) >= count as f64
+    }
+
+    /// Whether it is a stranger, and others have used up the checks for those, or for its host.
     pub fn is_crowded_out(&self, peer: Peer, now: Instant) -> bool {
-        self.strangers.room(STRANGERS, now) < 1.0 && self.charged_for(peer).seat().is_none()
+        let of_its_party = || self.lately(now).filter(|it| it.party() == peer.party()).count();
+        self.is_a_stranger(peer)
+            && (!self.has_checks_for_strangers(1, now) || of_its_party() >= MOST_OF_ONE_PARTY)
     }
 
     pub fn note(&mut self, peer: Peer, now: Instant) {
@@ -50,11 +60,8 @@ impl Forgers {
     }
 
     pub fn is_worth_a_check(&self, peer: Peer, now: Instant) -> bool {
-        let peer = self.charged_for(peer);
-        let of_its_party = || self.lately(now).filter(|it| it.party() == peer.party()).count();
-        let has_room =
-            || self.strangers.room(STRANGERS, now) >= 1.0 && of_its_party() < MOST_OF_ONE_PARTY;
-        self.lately(now).all(|it| it != peer) && (peer.seat().is_some() || has_room())
+        let charged = self.charged_for(peer);
+        !self.is_crowded_out(peer, now) && self.lately(now).all(|it| it != charged)
     }
 
     fn lately(&self, now: Instant) -> impl Iterator<Item = Peer> {

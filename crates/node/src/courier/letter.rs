@@ -8,10 +8,11 @@
 //! only this module's types and those of proofs, which clients rely on too. A later release may add a
 //! [`Content`] at the end, which earlier ones ignore, and may put what it likes in a [`Word`].
 
+pub mod lock_form;
 #[cfg(test)]
 mod vectors;
 
-use super::{locks::ShownLock, parts::Part, successors::Continuation};
+use super::{Continuation, locks::ShownLock, parts::Part};
 use crate::{leavers::Word, peer::Peer};
 use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
 use lattice_protocol::{Digest, ValidatorId};
@@ -180,6 +181,14 @@ impl Post<'_> {
 
     pub fn send(&self, to: Sender, content: Content, socket: &mut dyn Socket) {
         self.deliver(to.peer, &self.write(to, self.known.current().era(), content), socket);
+    }
+
+    /// A line of very many continuations does not.
+    pub fn send_if_it_fits(&self, to: Sender, era: u64, content: Content, socket: &mut dyn Socket) {
+        let letter = self.write(to, era, content);
+        if letter.len() <= LETTER_BYTES {
+            self.deliver(to.peer, &letter, socket);
+        }
     }
 
     pub fn deliver(&self, to: Peer, datagram: &[u8], socket: &mut dyn Socket) {

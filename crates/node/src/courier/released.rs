@@ -21,17 +21,23 @@ pub const NO_ERA: u64 = u64::MAX;
 
 impl Courier {
     /// Takes any bytes. While its own log goes on, such a caller is only late with its upgrade.
-    pub(super) fn answer_released_call(
-        &mut self,
-        (datagram, source): (&[u8], SocketAddr),
-        now: Instant,
-        socket: &mut dyn Socket,
-    ) {
+    pub(super) fn open_released(
+        &self,
+        datagram: &[u8],
+        source: SocketAddr,
+    ) -> Option<(Sender, Letter)> {
         let is_of_use = self.shows_a_lock() || self.heeds_locks();
         let opened = is_of_use.then(|| self.released_post().open(datagram, source)).flatten();
         // Only this release calls from there, and would take an answer for the old one's.
-        let opened = opened.filter(|(_, letter)| letter.era != NO_ERA);
-        let Some((sender, Letter { era, content, .. })) = opened else { return };
+        opened.filter(|(_, letter)| letter.era != NO_ERA)
+    }
+
+    pub(super) fn read_released(
+        &mut self,
+        (sender, Letter { era, content, .. }): (Sender, Letter),
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) {
         let is_ahead = era > self.era() && self.heeds_locks();
         match content {
             Content::Call(Call { is_passed_on: true, .. }) => {}

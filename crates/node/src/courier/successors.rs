@@ -1,32 +1,24 @@
-//! Proof that the network has been continued, for nodes that still have the old genesis file
-//! (`docs/recovery.md`, rule A7).
-//!
-//! They may have forgotten nothing of their own history, so no vote exposes them. But a quorum's
-//! certificate under an id that follows from theirs shows that it was given up. A certificate alone would
-//! not, since keys are used again in other networks.
+//! Shows, takes and passes on a [`Continuation`] (`docs/recovery.md`, rule A7).
 
-use super::{Courier, forgers::Forgers, letter::Sender};
-use crate::node::finalization_of;
+use super::{
+    Continuation, Courier, PastCommittees,
+    forgers::Forgers,
+    letter::{Content, Sender},
+};
+use lattice_link::Socket;
 use lattice_ordering::CertifiedBallot;
-use lattice_protocol::{Anchor, Descent, Digest, VoteKind, era_of};
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-#[derive(Serialize, Deserialize)]
-pub struct Continuation {
-    /// From the recipient's history to `history`.
-    descents: Vec<Descent>,
-    history: Digest,
-    begun: CertifiedBallot,
-}
 
 #[derive(Default)]
 pub struct Successors {
     /// The first certificate of the node's own history that it has had in this run.
     begun: Option<CertifiedBallot>,
-    /// A peer has proved that the node's history was given up.
-    is_proved: bool,
-    /// A true proof fails if keys have changed, so the rest that its sender shows still counts.
+    /// A true one that a peer or a client has shown. Its witness may reach no other node.
+    proof: Option<Continuation>,
+    /// That came while the node was starting or stood still.
+    is_heeded: bool,
+    past: PastCommittees,
+    /// A true proof fails if most keys have changed, so the rest that its sender shows still counts.
     pub(super) unreadable: Forgers,
 }
 
@@ -41,55 +33,57 @@ impl Courier {
 
     /// Whether a quorum has gone on under a later genesis file than the node's.
     pub fn is_history_given_up(&self) -> bool {
-        self.successors.is_proved
+        self.successors.is_heeded
     }
 
-    /// For a node in the history that the `nth` anchor ended. Its earliest certificate is the likeliest to
-    /// have only keys which that node knows.
+    /// For a node in the history that the `nth` anchor ended.
     pub(super) fn continuation_after(&self, nth: usize) -> Option<Continuation> {
-        let (genesis, known) = (self.succession().first(), self.succession());
-        let anchors = &genesis.genesis().anchors[nth..];
-        let era = era_of(anchors[0].view);
-        let endings = known.handovers(era..era + 2).flatten().map(|it| finalization_of(&it));
-        let later_anchors = anchors[1..].iter().map(super::ancestors::finalization_at);
         let own = self.successors.begun.iter().chain(self.shown_of_era(self.era())).cloned();
-        let with_descents = |begun: CertifiedBallot| {
-            let view = begun.ballot.view;
-            let last = anchors.iter().rposition(|it| it.view < view)?;
-            (view > anchors[last].last_view()).then(|| Continuation {
-                descents: anchors[..=last].iter().map(Anchor::descent).collect(),
-                history: *genesis.history_at(view),
-                begun,
-            })
-        };
-        let proofs = endings.chain(later_anchors).chain(own).filter_map(with_descents);
-        proofs.min_by_key(|it| it.begun.ballot.view)
+        Continuation::among(nth, self.succession(), own)
     }
 
-    pub(super) fn take_continuation(&mut self, from: Sender, shown: &Continuation, now: Instant) {
-        let is_wanted = from.is_proven && self.heeds_locks() && !self.is_history_given_up();
-        if !(is_wanted && self.successors.unreadable.is_worth_a_check(from.peer, now)) {
+    pub(super) fn pass_on_continuation(&self, to: Sender, socket: &mut dyn Socket) {
+        if let Some(proof) = &self.successors.proof {
+            self.post().send_if_it_fits(
+                to,
+                self.era(),
+                Content::Continued(proof.clone().into()),
+                socket,
+            );
+        }
+    }
+
+    pub(super) fn wants_continuation(&self) -> bool {
+        self.heeds_locks() && !self.is_history_given_up()
+    }
+
+    pub(super) fn take_continuation(
+        &mut self,
+        from: Sender,
+        shown: Continuation,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) {
+        if !self.wants_continuation() {
             return;
         }
-        match self.is_true(shown) {
-            true => self.successors.is_proved = true,
-            false => self.successors.unreadable.note(from.peer, now),
+        if !from.is_proven {
+            return self.post().send(from, Content::LockWanted, socket);
+        }
+        if self.successors.unreadable.is_worth_a_check(from.peer, now)
+            && !self.check_continuation(shown)
+        {
+            self.successors.unreadable.note(from.peer, now);
         }
     }
 
-    /// Only present keys count, or retired ones could stop a network. The ids come last, since they take
-    /// a reading of every handover.
-    fn is_true(&self, Continuation { descents, history, begun }: &Continuation) -> bool {
-        let (known, committee) = (self.succession(), self.succession().current());
-        let is_signed = begun.ballot.kind != VoteKind::Nullify
-            && !committee.histories().contains(history)
-            && committee.verify_certificate(&begun.ballot.message(history), &begun.certificate);
-        is_signed && {
-            let ends =
-                known.handovers(0..self.era()).map_while(|it| Some(it.ok()?.header.digest()));
-            let ends = Vec::from_iter(ends);
-            let follow = |id: Digest, next: &Descent| next.id_after(&id, &ends);
-            descents.iter().try_fold(*committee.history(), follow) == Some(*history)
+    /// Keeps it if it is true, and returns whether it was.
+    pub(super) fn check_continuation(&mut self, shown: Continuation) -> bool {
+        let is_true = shown.is_true(self.succession(), &self.successors.past);
+        if is_true {
+            self.successors.is_heeded |= self.heeds_locks();
+            self.successors.proof = Some(shown);
         }
+        is_true
     }
 }

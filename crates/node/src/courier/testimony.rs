@@ -1,13 +1,15 @@
 //! A client as a witness: its proof shows how far the log had come (`docs/recovery.md`, rule T6).
 
-use super::Courier;
+use super::{Continuation, Courier};
 use crate::{Busy, Handle};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::{Finality, Handover, VoteKind};
 
+#[derive(Default)]
 pub struct Testimony {
-    pub(crate) handovers: Vec<Handover>,
-    pub(crate) finality: Option<Finality>,
+    pub handovers: Vec<Handover>,
+    pub finality: Option<Finality>,
+    pub continued: Option<Continuation>,
 }
 
 impl Testimony {
@@ -26,25 +28,39 @@ impl Handle {
         handovers: Vec<Handover>,
         finality: Option<Finality>,
     ) -> Result<(), Busy> {
-        let (new, mut published) = (Testimony { handovers, finality }, self.published());
-        if published.testimony.as_ref().is_some_and(|waiting| waiting.view() >= new.view()) {
+        let (new, mut published) =
+            (Testimony { handovers, finality, continued: None }, self.published());
+        let waiting = published.testimony.get_or_insert_default();
+        if new.view().is_some() && waiting.view() >= new.view() {
             return Err(Busy);
         }
-        published.testimony = Some(new);
+        *waiting = Testimony { continued: waiting.continued.take(), ..new };
         Ok(())
+    }
+
+    /// Returns whether it is true. That takes a pairing check, and may read every handover.
+    pub fn witness_continuation(&self, shown: Continuation) -> bool {
+        let past = self.published().past_committees.clone();
+        let is_true = shown.is_true(&self.succession(), &past);
+        if is_true {
+            self.published().testimony.get_or_insert_default().continued = Some(shown);
+        }
+        is_true
     }
 }
 
 impl Courier {
     /// Peers then get it with the answers to their calls and questions, as they would a validator's.
-    pub fn hear(&mut self, Testimony { mut handovers, finality }: Testimony) {
+    pub fn hear(&mut self, Testimony { mut handovers, finality, continued }: Testimony) {
         // Peers may have given it the first ones since the check.
         handovers.retain(|it| it.era() >= self.era());
         self.intake.take_checked(handovers);
-        if let Some(Finality { header, parent_view, certificate }) = finality {
-            let ballot =
-                Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, parent_view) };
-            self.take_checked_lock(CertifiedBallot { ballot, certificate });
-        }
+        finality.into_iter().for_each(|it| self.take_checked_lock(finalization_in(it)));
+        continued.into_iter().for_each(|it| _ = self.check_continuation(it));
     }
+}
+
+pub fn finalization_in(Finality { header, parent_view, certificate }: Finality) -> CertifiedBallot {
+    let ballot = Ballot { kind: VoteKind::Finalize, ..Ballot::notarize(&header, parent_view) };
+    CertifiedBallot { ballot, certificate }
 }

@@ -196,6 +196,7 @@ impl Network {
     /// are silent.
     pub fn compare_eras(&mut self, era_status: EraStatus, now: Instant) {
         let Self { link, courier, socket, .. } = self;
+        courier.read_waiting_testimony(now, socket.as_mut());
         let strangers = link.take_unreadable();
         if era_status == EraStatus::Stranded {
             courier.call_through_others(&strangers, now, socket.as_mut());

@@ -4,7 +4,7 @@ use crate::{
     leavers::Word,
     timers::{SECOND, TICK},
 };
-use lattice_link::{DATAGRAM_BYTES, MESSAGES_VERSION, Socket};
+use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_ordering::{Ballot, CertifiedBallot};
 use lattice_protocol::*;
 use lattice_store::{MemoryDisk, StoredSuccession};
@@ -502,9 +502,9 @@ fn talk_across_releases(witness: &mut Machine, called: &mut Machine) {
     };
     let mut sent = witness.call(1, now);
     while !sent.is_empty() {
-        let old = reseal(sent, [MESSAGES_VERSION, 4]);
+        let old = reseal(sent, [5, 4]);
         let answers = old.iter().flat_map(|it| called.answers(it, witness.at, now)).collect();
-        let answers = reseal(answers, [4, MESSAGES_VERSION]);
+        let answers = reseal(answers, [4, 5]);
         sent = answers.iter().flat_map(|it| witness.answers(it, called.at, now)).collect();
     }
 }
@@ -552,10 +552,73 @@ fn a_flood_from_many_hosts_keeps_no_witness_out() {
     assert!(after_a_flood(witness(later), key(), &forgery).courier.later_votes().is_some());
 }
 
+/// It says what it has once, just after 400 forgers, and they go on after the hold's time is up.
+fn after_a_flood_in_a_hold(
+    forgery: &CertifiedBallot,
+    testify: impl FnOnce(&mut Machine),
+) -> Machine {
+    let (mut holding, now) = (heeding(), Instant::now());
+    let flood = |holding: &mut Machine, hosts: std::ops::Range<u16>, now| {
+        for nth in hosts {
+            let mut forger = Machine { at: abroad(nth), ..witness(forgery.clone()) };
+            talk((&mut forger, 1, holding), NONE_LOST, now);
+        }
+    };
+    holding.courier.admit_strangers(true);
+    flood(&mut holding, 1..401, now);
+    testify(&mut holding);
+    holding.courier.admit_strangers(false);
+    let is_read = |tick: u16| {
+        let now = now + TICK * tick.into();
+        flood(&mut holding, 500 + 20 * tick..520 + 20 * tick, now);
+        holding.courier.read_waiting_testimony(now, &mut Sent::default());
+        !holding.courier.has_unread_testimony(now)
+    };
+    let ticks = (1..100).position(is_read);
+    assert!(ticks.is_some_and(|it| (20..25).contains(&it)), "the hold took {ticks:?} more ticks");
+    holding
+}
+
+#[test]
+fn nor_does_it_if_that_witness_cannot_show_whose_it_is() {
+    let says = |mut witness: Machine| {
+        move |holding: &mut Machine| _ = talk((&mut witness, 1, holding), NONE_LOST, Instant::now())
+    };
+    let (own, forgery) = (lock(5, &VOTES), lock(9, &FORGED));
+    let mut holding = after_a_flood_in_a_hold(&forgery, says(witness(own.clone())));
+    assert_eq!(holding.courier.take_news(0), Some(own.clone()));
+    let of_0_5_0 = |holding: &mut Machine| talk_across_releases(&mut witness(own.clone()), holding);
+    assert_eq!(after_a_flood_in_a_hold(&forgery, of_0_5_0).courier.take_news(0), Some(own));
+    assert!(after_a_flood_in_a_hold(&forgery, says(mover(succession(3, 1)))).courier.era() > 0);
+    let [later, forgery] = [VOTES, FORGED].map(|votes| lock(ERA_VIEWS + 5, &votes));
+    let holding = after_a_flood_in_a_hold(&forgery, says(witness(later)));
+    assert!(holding.courier.later_votes().is_some());
+}
+
+/// Four forgers on its own host have used up that host's checks.
+fn is_heard_beside_forgers(key: Secret) -> bool {
+    let (mut joining, now) = (heeding(), Instant::now());
+    joining.courier.hold_key(Secret::test_validator(0, 1));
+    for port in 2..6 {
+        let mut forger = Machine { at: (abroad(0).ip(), port).into(), ..witness(lock(9, &FORGED)) };
+        talk((&mut forger, 1, &mut joining), NONE_LOST, now);
+    }
+    let mut witness = witness(lock(5, &VOTES));
+    witness.courier.hold_key(key);
+    for now in [now, now + SECOND] {
+        talk((&mut witness, 1, &mut joining), NONE_LOST, now);
+    }
+    joining.courier.take_news(0).is_some()
+}
+
+#[test]
+fn forgers_on_its_own_host_keep_no_witness_out_that_shows_whose_it_is() {
+    assert!(is_heard_beside_forgers(Secret::test_validator(0, 3)));
+}
+
+/// If each of a host's ports had a check, one host could put off every cold start for ever.
 #[test]
 #[should_panic(expected = "it is not heard")]
-fn known_issue_nor_does_that_flood_if_its_key_is_new_to_them() {
-    let key = Secret::test_newcomer(0, 0);
-    let mut joining = after_a_flood(witness(lock(5, &VOTES)), key, &lock(9, &FORGED));
-    assert!(joining.courier.take_news(0).is_some(), "it is not heard");
+fn known_issue_nor_do_they_if_its_key_is_new_to_the_others() {
+    assert!(is_heard_beside_forgers(Secret::test_newcomer(0, 0)), "it is not heard");
 }

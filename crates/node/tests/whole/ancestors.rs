@@ -1,8 +1,8 @@
 //! Three of four go back to snapshots from before the network was continued.
 
 use crate::cluster::{Cluster, pass};
-use lattice_node::{Wait, anchor_in, begin_log};
-use lattice_protocol::{Anchor, Change, Committee, ValidatorId};
+use lattice_node::{Message, Node, Tap, Wait, anchor_in, begin_log, check_history};
+use lattice_protocol::{Anchor, Change, Committee, Secret, ValidatorId, VoteKind};
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{ops::Range, sync::Arc};
 
@@ -185,4 +185,75 @@ async fn so_does_a_witness_whose_log_goes_on() {
     pass(10).await;
     assert_eq!(cluster.node(0).wait(), Some(Wait::Genesis));
     assert!((1..4).all(|node| cluster.node(node).is_ready()));
+}
+
+/// The old history goes past the anchor, and so many of the three rotate their keys there.
+async fn do_they_go_on_with_other_keys(rotations: ValidatorId) -> bool {
+    let mut cluster = Cluster::started(1);
+    for node in 0..3 {
+        cluster.kill(node);
+        cluster.machines[node].spare_keys.push(Secret::test_newcomer(0, node as u16));
+        cluster.start(node, None);
+    }
+    pass(40).await;
+    cluster.produce(1).await;
+    let (first, folder) =
+        (cluster.committee.clone(), Arc::new(cluster.machines[WITNESS].disk.copy()));
+    for validator in 0..rotations {
+        let identity = Secret::test_newcomer(0, validator).identity();
+        cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
+    }
+    cluster.await_changes().await;
+    let snapshots = snapshots_of(&cluster);
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.machines[WITNESS].disk = folder.clone();
+    continue_from(&mut cluster, WITNESS, anchor_in(&first, folder, [0; 32]).unwrap().unwrap());
+    pass(45).await;
+    cluster.produce(1).await;
+    (0..3).for_each(|node| cluster.kill(node));
+    do_they_go_on_with(&mut cluster, first, snapshots).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_if_they_have_gone_past_the_anchor_and_changed_a_key() {
+    assert!(!do_they_go_on_with_other_keys(1).await);
+}
+
+/// One liar and the retired keys could have made the same proof (`journal/proof-of-a-continuation.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old history goes on")]
+async fn known_issue_so_it_does_if_they_have_changed_most_keys() {
+    assert!(!do_they_go_on_with_other_keys(3).await, "the old history goes on");
+}
+
+/// As a power cut can leave a node, it has no finalization of the last batches.
+struct NoFinality;
+
+impl Tap for NoFinality {
+    fn inbound(&mut self, _: ValidatorId, message: Message) -> Option<Message> {
+        let ballot = match &message {
+            Message::Ordering(lattice_ordering::Message::Vote(it)) => it.ballot,
+            Message::Ordering(lattice_ordering::Message::Certified(it)) => it.ballot,
+            _ => return Some(message),
+        };
+        (ballot.kind != VoteKind::Finalize).then_some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verdict_that_is_only_notarized_counts_as_given_up() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..4).for_each(|node| cluster.start(node, Some(Box::new(NoFinality))));
+    pass(40).await;
+    let folder = |cluster: &Cluster| Arc::new(cluster.machines[0].disk.copy());
+    let mut genesis = cluster.committee.genesis().clone();
+    genesis.anchors.extend(anchor_in(&cluster.committee, folder(&cluster), [0; 32]).unwrap());
+    let continued = Committee::new(genesis).unwrap();
+    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap(), 0);
+
+    cluster.produce(1).await;
+    assert!(check_history(&continued, folder(&cluster)).is_ok(), "it has a later final height");
+    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap(), 1);
 }

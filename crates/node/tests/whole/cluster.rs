@@ -164,6 +164,21 @@ impl Cluster {
         }
     }
 
+    /// Sends a datagram from `source`, at which no node runs, and gives the first answer.
+    pub async fn ask_from(
+        &self,
+        source: SocketAddr,
+        seat: ValidatorId,
+        datagram: Vec<u8>,
+    ) -> Option<Vec<u8>> {
+        let (wire, mut answers) = mpsc::unbounded_channel();
+        self.wires.lock().unwrap().insert(source, wire);
+        let node = self.wires.lock().unwrap()[&resolved(&first_address(seat))].clone();
+        node.send((datagram, source)).unwrap();
+        let answer = tokio::time::timeout(Duration::from_micros(1), answers.recv()).await;
+        Some(answer.ok()??.0)
+    }
+
     pub fn flood(&self, seat: ValidatorId, datagrams: usize) {
         let wire = self.wires.lock().unwrap()[&resolved(&first_address(seat))].clone();
         (0..datagrams).for_each(|_| wire.send((vec![0; 8], resolved("stranger:1"))).unwrap());

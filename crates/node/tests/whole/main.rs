@@ -6,6 +6,7 @@ mod cluster;
 mod damage;
 mod door;
 mod eras;
+mod floods;
 mod leavers;
 mod lost_verdicts;
 mod marks;
