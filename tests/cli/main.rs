@@ -24,6 +24,7 @@ mod restores;
 mod roster;
 mod setup;
 mod switching;
+mod tls;
 mod verifiers;
 mod walkthrough;
 
