@@ -1,12 +1,16 @@
 //! What an upstream's answer proves, beside what the follower holds. Nothing is written here.
 
-use crate::{certified::Certified, vault::Held};
+use crate::{
+    certified::Certified,
+    gaps::{Leap, Tie},
+    vault::Held,
+};
 use lattice_api::following::Stretch;
 use lattice_protocol::{
     Committee, Digest, Handover, Header, ProofError, Verdict,
     merkle::{Frontier, Subtree},
 };
-use lattice_store::{Archive, ProvedLeaf, ProvedPage, StoreError};
+use lattice_store::{Archive, ProvedPage, StoreError};
 
 /// What follows the history that is held, all of it checked.
 pub struct Addition {
@@ -14,22 +18,23 @@ pub struct Addition {
     /// It comes before the verdicts.
     pub gap: Option<Gap>,
     pub verdicts: Vec<Verdict>,
-    /// Its tree begins with the archive's verdicts and these, or is a start of the archive's.
+    /// Its tree begins with the archive's verdicts and these, or is a start of the archive's. Past lost
+    /// hashes, nothing shows otherwise.
     pub tip: Certified,
 }
 
 /// Verdicts that are passed over.
 pub struct Gap {
-    /// Those that lead from the archive's verdicts to later roots.
-    pub hashes: Vec<(Subtree, Digest)>,
+    /// Those that lead from the archive's verdicts to later roots. `None` if they are lost.
+    pub hashes: Option<Vec<(Subtree, Digest)>>,
     pub end: Frontier,
 }
 
 /// The first verdict that was asked for. Other upstreams may have supplied more since.
 pub enum Start {
     At(u64),
-    /// The upstream lacks that one. With it comes its proof of the one before.
-    Past(u64, Option<ProvedLeaf>),
+    /// The upstream lacks that one.
+    Past(u64, Leap),
 }
 
 pub enum Objection {
@@ -103,7 +108,7 @@ pub fn judge(
         }
         Start::At(from) => new_verdicts(ours, header, from, page)?.map(|it| (None, it)),
         Start::Past(from, _) if from < ours.size() => return Err(Objection::Overtaken),
-        Start::Past(_, tie) => past_a_gap(ours, header, tie, page)?,
+        Start::Past(_, leap) => past_a_gap(archive, header, leap, page)?,
     };
     match news {
         Some((gap, verdicts)) => Ok(Addition { handovers, gap, verdicts, tip }),
@@ -143,28 +148,39 @@ fn new_verdicts(
 
 type News = (Option<Gap>, Vec<Verdict>);
 
-/// `None` if the header's tree begins with other verdicts than `ours`.
+/// `None` if the header's tree begins with other verdicts than the archive's.
 fn past_a_gap(
-    ours: Frontier,
+    archive: &Archive,
     header: &Header,
-    tie: Option<ProvedLeaf>,
+    Leap { tie, tree }: Leap,
     page: Option<ProvedPage>,
 ) -> Result<Option<News>, Objection> {
-    let Header { verdict_count: size, verdict_root: root, .. } = *header;
+    let (ours, Header { verdict_count: size, verdict_root: root, .. }) =
+        (archive.frontier(), *header);
     let unproved = || Objection::False("its verdicts are not under its certificate");
-    let mut hashes = Vec::new();
-    if let Some(last) = ours.size().checked_sub(1) {
-        let tie = tie.ok_or_else(unproved)?;
-        let (mut theirs, onward) = tie.check(last, size, root).ok_or_else(unproved)?;
-        theirs.push(tie.leaf, |_, _| {});
-        if theirs != ours {
-            return Ok(None);
+    let hashes = match tie {
+        Tie::Needless => Some(Vec::new()),
+        Tie::Lost => None,
+        Tie::Leaf(tie) => {
+            let (mut theirs, onward) =
+                tie.check(ours.size() - 1, size, root).ok_or_else(unproved)?;
+            theirs.push(tie.leaf, |_, _| {});
+            if theirs != ours {
+                return Ok(None);
+            }
+            Some(onward)
         }
-        hashes = onward;
-    }
-    let Some(page) = page else { return Ok(Some(News::default())) };
-    let start = page.verdicts.first().map_or(0, |it| it.sequence).clamp(ours.size(), size);
-    let end = page.clone().check(start..size, size, root).ok_or_else(unproved)?.before;
-    let verdicts = new_verdicts(end.clone(), header, start, Some(page))?;
-    Ok(verdicts.map(|verdicts| ((start > ours.size()).then_some(Gap { hashes, end }), verdicts)))
+    };
+    let (end, verdicts) = match (page, tree) {
+        (Some(page), _) => {
+            let start = page.verdicts.first().map_or(0, |it| it.sequence).clamp(ours.size(), size);
+            let end = page.clone().check(start..size, size, root).ok_or_else(unproved)?.before;
+            (end.clone(), new_verdicts(end, header, start, Some(page))?)
+        }
+        (None, Some(tree)) if tree.is(size, root) => (tree, Some(Vec::new())),
+        (None, Some(_)) => return Err(unproved()),
+        (None, None) => return Ok(Some(News::default())),
+    };
+    let verdicts = verdicts.filter(|_| !archive.contradicts(&end));
+    Ok(verdicts.map(|it| ((end.size() > ours.size()).then_some(Gap { hashes, end }), it)))
 }

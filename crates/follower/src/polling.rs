@@ -15,7 +15,7 @@ use crate::{
 };
 use futures::future::select_ok;
 use lattice_api::{
-    following::{StretchQuery, UpstreamState},
+    following::{Stretch, StretchQuery, UpstreamState},
     wire::ErrorCode,
 };
 use lattice_protocol::{Committee, Digest, ProofError};
@@ -56,7 +56,7 @@ impl Polling<'_> {
         let (stretch, start) = match answer {
             Ok(stretch) => (stretch, Start::At(from)),
             Err(failure) => match self.leap_if_due(&failure, query).await {
-                Some(Leap { stretch, tie }) => (stretch, Start::Past(from, tie)),
+                Some((stretch, leap)) => (stretch, Start::Past(from, leap)),
                 None => return Ok(self.note_failure(failure)),
             },
         };
@@ -106,7 +106,11 @@ impl Polling<'_> {
         })
     }
 
-    async fn leap_if_due(&mut self, failure: &Failure, query: StretchQuery) -> Option<Leap> {
+    async fn leap_if_due(
+        &mut self,
+        failure: &Failure,
+        query: StretchQuery,
+    ) -> Option<(Stretch, Leap)> {
         let Failure::Refused(refusal) = failure else { return None };
         self.lacks.take_if(|(verdict, _)| *verdict != query.from);
         let (_, since) = self.lacks.get_or_insert((query.from, Instant::now()));
@@ -116,8 +120,10 @@ impl Polling<'_> {
         if !(is_a_lack && is_due && self.follower.is_stalled()) {
             return None;
         }
-        let has_news = |it: &Leap| it.stretch.page.is_some() || !it.stretch.handovers.is_empty();
-        leap(self.upstream, query).await.filter(has_news)
+        let has_news = |(stretch, leap): &(Stretch, Leap)| {
+            stretch.page.is_some() || leap.tree.is_some() || !stretch.handovers.is_empty()
+        };
+        leap(self.follower, self.upstream, query).await.filter(has_news)
     }
 
     fn note(&self, state: UpstreamState, cause: impl Display) -> Duration {

@@ -6,17 +6,17 @@ use crate::{
 };
 use lattice_api::{
     client::{TlsError, pool_for, without_login},
-    following::{Stretch, StretchQuery, UpstreamState, UpstreamStatus},
+    following::{Part, Stretch, StretchQuery, UpstreamState, UpstreamStatus},
     limits::PAGE_BYTES,
     wire::{ErrorBody, word},
 };
-use lattice_store::ProvedLeaf;
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use std::{
     error::Error,
     fmt::Display,
+    ops::Range,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
@@ -130,13 +130,17 @@ impl Upstream {
         self.history(query, LONGEST_ANSWER * answers).await
     }
 
-    /// The hash of verdict `from`, with its unchecked proof in the tree of `size`.
-    pub async fn leaf(&self, from: u64, size: u64) -> Option<ProvedLeaf> {
-        let query = StretchQuery { from, size: Some(size), leaf: Some(true), ..<_>::default() };
-        self.history(query, LONGEST_ANSWER).await.ok()?
+    /// Of these verdicts in the tree of `size`, unchecked. `None` if it says that it lacks that.
+    pub async fn part<T: DeserializeOwned>(
+        &self,
+        part: Part,
+        sequences: Range<u64>,
+        size: u64,
+    ) -> Result<Option<T>, Failure> {
+        self.history(StretchQuery::of_part(part, sequences, size), LONGEST_ANSWER).await
     }
 
-    pub async fn history<T: DeserializeOwned>(
+    async fn history<T: DeserializeOwned>(
         &self,
         query: StretchQuery,
         time: Duration,

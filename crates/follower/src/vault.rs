@@ -192,7 +192,10 @@ impl Vault {
         Addition { handovers, gap, verdicts, tip }: Addition,
     ) -> Result<bool, StoreError> {
         if let Some(Gap { hashes, end }) = gap {
-            self.archive.keep_hashes(&hashes);
+            match hashes {
+                Some(hashes) => self.archive.keep_hashes(&hashes),
+                None => self.held.shown.iter().for_each(|it| self.archive.keep_voucher(it.clone())),
+            }
             self.archive.skip_to(&end)?;
             // Its records could not be replayed across the gap, were the index lost.
             self.restart_journal(end.size())?;

@@ -91,31 +91,63 @@ async fn a_gap_hides_no_rival() {
     assert_eq!((follower.status().verdict_count, follower.status().missing_verdicts), (5, 0));
 }
 
-/// The upstream has the first five, but none of the hashes that lead from them to a later root.
-#[tokio::test]
-#[should_panic(expected = "it lacks what the upstream has")]
-async fn known_issue_a_follower_gets_what_only_an_old_certificate_proves() {
-    let (backup, disk) = (Validator::with(&genesis(), &verdicts(0..5)).await, MemoryDisk::new());
-    let lost = Validator::with(&genesis(), &verdicts(0..16)).await;
-    let mock = Mock::new(&genesis(), Arc::new(disk));
+/// It has the first 16 of `all` only as hashes of a later tree, and the rest whole.
+async fn without_hashes(all: &[Verdict]) -> Validator {
+    let lost = Validator::with(&genesis(), &all[..16]).await;
+    let mock = Mock::new(&genesis(), Arc::new(MemoryDisk::new()));
     mock.archive.skip_to(&lost.archive.frontier()).unwrap();
+    mock.grow(&all[16..]);
+    Validator::of(&mock).await
+}
+
+/// It has the first five too, on a backup's certificate.
+async fn with_a_voucher(count: u64) -> Validator {
+    let backup = Validator::with(&genesis(), &verdicts(0..5)).await;
+    let validator = without_hashes(&verdicts(0..count)).await;
     let remnant = backup.archive.remnant(0..16, 16, backup.latest().finality().cloned(), 9999);
-    let lack = mock.archive.lacking_from(0).unwrap();
-    assert!(mock.archive.salvage(remnant.unwrap(), &lack, |_| true).unwrap());
-    mock.grow(&verdicts(16..20));
-    let validator = Validator::of(&mock).await;
-    let follower = Running::behind(&[&validator.url]).await;
+    let lack = validator.archive.lacking_from(0).unwrap();
+    assert!(validator.archive.salvage(remnant.unwrap(), &lack, |_| true).unwrap());
+    validator.rotate(0);
+    validator
+}
+
+#[tokio::test]
+async fn a_follower_gets_what_only_an_old_certificate_proves_and_passes_it_on() {
+    let follow = async |count| {
+        let validator = with_a_voucher(count).await;
+        let near = Running::behind(&[&validator.url]).await;
+        let far = Running::behind(&[near.client.url()]).await;
+        validator
+            .run_until(|| far.is_ready_with(count) && far.status().missing_verdicts == 11)
+            .await;
+        assert_eq!(unserved(&far, count), Vec::from_iter(5..16));
+    };
+    join_all([16, 20].map(follow)).await;
+}
+
+#[tokio::test]
+async fn but_not_while_an_upstream_knows_of_a_fork() {
+    let validator = with_a_voucher(20).await;
+    let witness = Validator::of(&validator).await;
+    witness.conduct.lock().knows_of_fork = true;
+    let follower = Running::behind(&[&validator.url, &witness.url]).await;
     validator.run_until(|| follower.is_ready_with(20)).await;
-    assert_eq!(unserved(&follower, 20), Vec::from_iter(5..16), "it lacks what the upstream has");
+    witness.conduct.lock().statuses = 0;
+    validator.run_until(|| witness.conduct.lock().statuses > 3).await;
+    assert_eq!(unserved(&follower, 20), Vec::from_iter(0..16));
 }
 
 /// A follower that was stopped with the first `count` verdicts, and now has this upstream.
 async fn back_with(count: u64, upstream: &Validator) -> Running {
+    Running::on(&genesis(), &folder_with(count).await, &[&upstream.url]).await
+}
+
+async fn folder_with(count: u64) -> Arc<MemoryDisk> {
     let (past, disk) = (Validator::with(&genesis(), &verdicts(0..count)).await, <_>::default());
     let follower = Running::on(&genesis(), &disk, &[&past.url]).await;
     crate::rig::until(|| follower.status().verdict_count == count).await;
     follower.task.abort();
-    Running::on(&genesis(), &disk.copy().into(), &[&upstream.url]).await
+    disk.copy().into()
 }
 
 /// It has lost the first nine of `all`, but not their hashes.
@@ -176,14 +208,48 @@ async fn an_upstream_whose_last_verdict_lies_in_the_gap_only_lags() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it stays behind")]
-async fn known_issue_a_follower_passes_a_gap_whose_hashes_are_lost() {
-    let lost = Validator::with(&genesis(), &verdicts(0..9)).await;
+async fn a_follower_passes_a_gap_whose_hashes_are_lost_and_keeps_its_own_verdicts() {
+    let pass = async |count| {
+        let (validator, disk) = (without_hashes(&verdicts(0..count)).await, folder_with(3).await);
+        let follower = Running::on(&genesis(), &disk, &[&validator.url]).await;
+        validator.run_until(|| follower.is_ready_with(count)).await;
+        assert_eq!(unserved(&follower, count), Vec::from_iter(3..16));
+        follower.task.abort();
+        let restarted = Running::on(&genesis(), &disk.crash(count).into(), &[&validator.url]).await;
+        assert_eq!(unserved(&restarted, count), Vec::from_iter(3..16));
+    };
+    join_all([16, 21].map(pass)).await;
+}
+
+#[tokio::test]
+async fn a_hash_that_is_left_still_shows_a_rival() {
+    let mut others = verdicts(0..21);
+    others[1].closed_us += 1;
+    let lost = Validator::with(&genesis(), &others[..20]).await;
     let mock = Mock::new(&genesis(), Arc::new(MemoryDisk::new()));
     mock.archive.skip_to(&lost.archive.frontier()).unwrap();
-    mock.grow(&verdicts(9..14));
-    let validator = Validator::of(&mock).await;
-    let (follower, began) = (back_with(3, &validator).await, std::time::Instant::now());
-    validator.run_until(|| follower.is_ready_with(14) || began.elapsed().as_secs() > 25).await;
-    assert!(follower.is_ready_with(14), "it stays behind");
+    mock.grow(&others[20..]);
+    let rival = Validator::of(&mock).await;
+    let follower = back_with(17, &rival).await;
+    rival.run_until(|| follower.state(0) == UpstreamState::Rival).await;
+    assert_eq!(follower.status().verdict_count, 17);
+}
+
+/// The first upstream may be of a rival history, and only pretend to lack the hashes.
+#[tokio::test]
+async fn nor_does_it_pass_on_one_upstream_s_word_or_beside_a_known_fork() {
+    let stay = async |is_silent: bool| {
+        let first = without_hashes(&verdicts(0..21)).await;
+        let second = Validator::of(&first).await;
+        second.conduct.lock().refuses_history = is_silent.then_some(ErrorCode::Internal);
+        second.conduct.lock().knows_of_fork = !is_silent;
+        let disk = folder_with(3).await;
+        let follower = Running::on(&genesis(), &disk, &[&first.url, &second.url]).await;
+        let began = std::time::Instant::now();
+        first.run_until(|| began.elapsed().as_secs() >= 14).await;
+        assert_eq!(follower.status().verdict_count, 3);
+        *second.conduct.lock() = <_>::default();
+        first.run_until(|| follower.is_ready_with(21)).await;
+    };
+    join_all([true, false].map(stay)).await;
 }

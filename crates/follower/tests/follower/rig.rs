@@ -106,6 +106,7 @@ pub struct Conduct {
     pub holds_shard: Option<u16>,
     /// It holds each request for a status this long, and then names this height, or none.
     pub claims: Option<(Duration, Option<u64>)>,
+    pub knows_of_fork: bool,
     /// How many requests for a status have come.
     pub statuses: usize,
     /// Likewise for the history.
@@ -162,6 +163,7 @@ impl Validator {
             let is_status = request.uri().path() == "/v1/status";
             for_all.lock().statuses += usize::from(is_status);
             let claims = for_all.lock().claims.filter(|_| is_status);
+            let tells_of_fork = is_status && for_all.lock().knows_of_fork;
             for_all.lock().polls += usize::from(is_history);
             let delayed = for_all.lock().delayed.clone().filter(|_| is_history);
             let lie = lie.filter(|_| is_history);
@@ -171,6 +173,9 @@ impl Validator {
                 }
                 if let Some(code) = refuses_history.filter(|_| is_history) {
                     return code.because("it says so").into_response();
+                }
+                if tells_of_fork {
+                    return r#"{"height": 0, "fork": {}}"#.into_response();
                 }
                 if let Some((time, height)) = claims {
                     sleep(time).await;
