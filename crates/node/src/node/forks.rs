@@ -114,6 +114,20 @@ impl Node {
         rival.cloned().map_or(Ok(()), |rival| self.on_conflict(rival, Some(header)))
     }
 
+    /// An archive that contradicts what the node has `served` is from another history's backup. One that
+    /// only goes further may be its own, beside a journal that has gone back.
+    pub(super) fn disown_foreign_archive(
+        &mut self,
+        served: &CertifiedBallot,
+    ) -> Result<(), NodeError> {
+        if let Lineage::Whole(way) = self.chain.lineage(served.ballot.header)
+            && self.way_contradicts_archive(&way)?
+        {
+            self.archive.resume_only(self.chain.settled().verdicts())?;
+        }
+        Ok(())
+    }
+
     /// The archive is ahead of the settled state after a restart, and may have been served.
     pub(super) fn way_contradicts_archive(&mut self, way: &[Digest]) -> Result<bool, NodeError> {
         let held = self.archive.len();

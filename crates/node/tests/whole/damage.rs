@@ -46,6 +46,33 @@ async fn a_node_that_is_needed_for_a_quorum_votes_on_and_mends_every_file() {
     }
 }
 
+/// Its journal has no snapshot yet, so only the batches that it has served can tell.
+#[tokio::test(start_paused = true)]
+async fn a_node_serves_its_own_verdicts_beside_the_archive_of_a_longer_history() {
+    let mut other = Cluster::started(4);
+    pass(8).await;
+    other.produce(2).await;
+    other.node(1).archive().flush().unwrap();
+    (0..4).for_each(|node| other.kill(node));
+    let mut cluster = Cluster::started(4);
+    pass(5).await;
+    cluster.produce(1).await;
+    let served = cluster.served(1);
+    assert!(!served.is_empty() && cluster.node(1).archive().flushed_len() == 0);
+    cluster.kill(1);
+    for file in [DataFile::Verdicts, DataFile::Tree, DataFile::Index] {
+        let foreign = &other.machines[1].disk;
+        let mut bytes = vec![0; foreign.len(file).unwrap() as usize];
+        foreign.read_at(file, 0, &mut bytes).unwrap();
+        cluster.machines[1].disk.set_len(file, 0).unwrap();
+        cluster.machines[1].disk.write_at(file, 0, &bytes).unwrap();
+    }
+    cluster.start(1, None);
+    cluster.produce(1).await;
+    assert_eq!(cluster.node(1).fork(), None);
+    assert!(cluster.node(1).is_ready() && cluster.served(1).starts_with(&served));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_history_survives_though_every_copy_of_it_is_damaged() {
     let mut cluster = Cluster::started(4);
