@@ -8,6 +8,8 @@ mod common;
 #[expect(dead_code, reason = "only the tests end eras")]
 #[path = "../tests/follower/mock.rs"]
 mod mock;
+#[path = "load/resume.rs"]
+mod resume;
 
 use anyhow::{Context, bail, ensure};
 use clap::{Parser, Subcommand};
@@ -61,6 +63,20 @@ enum Job {
         rate: u64,
         #[arg(long, default_value_t = 60)]
         seconds: u64,
+    },
+    /// How long streams from one address take to catch up after an outage
+    Resume {
+        #[arg(long, default_value_t = 2000)]
+        count: usize,
+        /// Verdicts a second
+        #[arg(long, default_value_t = 250)]
+        rate: u64,
+        /// The outage's seconds
+        #[arg(long, default_value_t = 25)]
+        outage: u64,
+        /// Whether each stream is of one shard
+        #[arg(long)]
+        filtered: bool,
     },
     /// How long an empty follower takes until it is ready
     History {
@@ -244,6 +260,9 @@ async fn main() -> anyhow::Result<()> {
     match args.job {
         Job::History { verdicts } => {
             history(&args, (folder.path(), &genesis, upstream), verdicts).await
+        }
+        Job::Resume { count, rate, outage, filtered } => {
+            resume::run(args, (folder.path(), upstream), (count, filtered), (rate, outage)).await
         }
         Job::Streams { count, rate, seconds } => {
             streams(&args, (folder.path(), upstream), count, (rate, seconds)).await
