@@ -5,8 +5,6 @@ use std::time::Duration;
 
 /// An overlong block is 4/3 of `overrun`, so a discount of a quarter would let it reach that.
 pub(crate) const MOST_DISCOUNTED: f64 = 0.2;
-/// A burst of interrupts can fall across so many of a probe's chunks.
-const CHUNKS_A_BURST: usize = 2;
 
 /// Some work, in steps of equal cost, and its time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,21 +36,9 @@ fn capped(stretches: &mut [Stretch], part: u64) -> Duration {
     stretches.iter().map(|each| each.time.min(cap(each))).sum()
 }
 
-/// The time of a slice's chunks with the noise taken out, and how much more the median would give.
-pub(crate) fn without_noise(chunks: &mut [Stretch]) -> (Duration, Duration) {
-    let time = capped(chunks, 4);
-    (time, capped(chunks, 2).saturating_sub(time))
-}
-
-/// The time of a probe's equal chunks, in their order. What slows many of them slows a block's work
-/// too, so the probe gets no greater discount than that does, but for its warming up and one burst.
-pub(crate) fn probe_time(chunks: &[Stretch]) -> Duration {
-    let mut sorted = chunks.to_vec();
-    let (calm, count) = (without_noise(&mut sorted).0, chunks.len() as u32);
-    let longest = sorted[chunks.len() - 1 - CHUNKS_A_BURST].time;
-    let least = chunks.iter().map(|chunk| chunk.time.min(longest).mul_f64(1.0 - MOST_DISCOUNTED));
-    let warm = Vec::from_iter(least.skip_while(|&time| time * count > calm));
-    calm.max((warm.iter().sum::<Duration>() * count).checked_div(warm.len() as u32).unwrap_or(calm))
+/// The time of a slice's chunks with the noise taken out.
+pub(crate) fn without_noise(chunks: &mut [Stretch]) -> Duration {
+    capped(chunks, 4)
 }
 
 /// Takes each slice's whole time and its calm stretch. Returns the part of their time that is left
@@ -87,27 +73,16 @@ mod tests {
     }
 
     #[test]
-    fn a_few_slow_chunks_are_noise_and_many_are_doubt() {
+    fn slow_chunks_are_noise_while_a_quarter_are_calm() {
         let us = Duration::from_micros;
         let chunks = |slow| (0..16).map(move |i| stretch((1, if i < slow { 900 } else { 10 })));
-        assert_eq!(without_noise(&mut chunks(7).collect::<Vec<_>>()), (us(160), us(0)));
-        assert_eq!(without_noise(&mut chunks(8).collect::<Vec<_>>()), (us(160), us(8 * 890)));
-    }
-
-    #[test]
-    fn a_probe_is_slow_if_many_of_its_chunks_are_but_not_for_a_cold_start_or_a_burst() {
-        let probe_us = |is_slow: fn(usize) -> bool| {
-            let chunk = |at| stretch((1, if is_slow(at) { 50 } else { 10 }));
-            probe_time(&std::array::from_fn::<_, 16, _>(chunk)).as_micros()
-        };
-        assert_eq!(probe_us(|at| at % 2 == 1), 384);
-        assert_eq!(probe_us(|at| at < 8), 160);
-        assert_eq!(probe_us(|at| at == 7 || at == 8), 160);
+        assert_eq!(without_noise(&mut chunks(11).collect::<Vec<_>>()), us(160));
+        assert_eq!(without_noise(&mut chunks(12).collect::<Vec<_>>()), us(40 + 12 * 900));
     }
 
     #[test]
     fn a_chunk_that_is_long_for_its_steps_is_noise_and_one_with_many_steps_is_not() {
         let mut chunks = [(1, 10), (40, 400), (2, 20), (8, 900), (16, 160)].map(stretch);
-        assert_eq!(without_noise(&mut chunks).0, Duration::from_micros(670));
+        assert_eq!(without_noise(&mut chunks), Duration::from_micros(670));
     }
 }

@@ -24,9 +24,14 @@ impl CpuShare {
         self.0
     }
 
-    /// The executor's calls in one probe. At a low share all of them would take more CPU than a block.
+    /// Whether a lane can sample its speed. At a low share that would take far more CPU than its blocks.
+    pub fn affords_samples(self) -> bool {
+        self.0 >= 0.1
+    }
+
+    /// The executor's calls whose time is a probe.
     pub fn probe_calls(self) -> usize {
-        if self.0 < 0.1 { 3 } else { crate::CHUNKS }
+        if self.affords_samples() { crate::CHUNKS } else { 3 }
     }
 
     /// The CPU that this much execution burns.

@@ -1,4 +1,5 @@
-//! A run's slices and the probes around them, and the length that they add up to.
+//! A run's slices and the probes around them, and the length that they add up to. It serves test
+//! machines, which do not [sample](crate::Meter::samples) their speed.
 //!
 //! Whatever the slices say, the length is at least their time, less the discount for noise, divided
 //! by the slowest probe. It is at most their time divided by the fastest.

@@ -45,7 +45,7 @@ pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome 
     if E::EVEN_UNITS && counted + BURST < taken.mul_f64(LEAST_COUNTED) {
         return breach(
             found,
-            "Set `EVEN_UNITS` only if all units cost the same. Dear ones are discounted as noise, up to a fifth of a block.",
+            "Set `EVEN_UNITS` only if all units cost the same. Nothing limits the units of a call then, so dear ones after cheap ones can hang it.",
         );
     }
     Ok(found)
