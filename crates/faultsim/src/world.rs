@@ -22,7 +22,7 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, CertifiedBallot};
-use lattice_protocol::{Certificate, Finality, Handover, ValidatorId, VoteKind, era_of};
+use lattice_protocol::{Finality, Handover, Secret, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::sync::Arc;
@@ -157,7 +157,8 @@ pub(crate) fn run_patiently(plan: &Plan) -> Result<Summary> {
 }
 
 fn play_and_check(mut world: World) -> Result<Summary> {
-    let (plan, _shared) = (world.plan, Certificate::share_checks());
+    Secret::share_work_on_this_thread();
+    let plan = world.plan;
     let played = world.play().with_context(|| format!("at {} ms", world.now));
     check_verdicts(plan, &world.load.script, &world.clients.made, &world.history)?;
     let summary = played?;

@@ -5,6 +5,7 @@ use lattice_protocol::{Certificate, Committee, Genesis, Rules, Secret, Validator
 use std::sync::Arc;
 
 pub fn committee(validators: u16) -> Arc<Committee> {
+    Secret::share_work_on_this_thread();
     let rules = Rules { validators, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
     Arc::new(Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap())
 }

@@ -2,7 +2,7 @@
 //! There is one output for each view, so the leader cannot grind it, and no one else can know it
 //! before the leader shows it. It is checked at a tenth of the cost of a BLS signature.
 
-use crate::{Digest, HexBytes};
+use crate::{Digest, HexBytes, keys::shared_work};
 use schnorrkel::{
     Keypair, PublicKey,
     context::{SigningTranscript, attach_rng, signing_context},
@@ -39,7 +39,10 @@ impl Beacon {
             let (output, proof) = (VRFPreOut(self.output.0), VRFProof::from_bytes(&self.proof.0)?);
             key.vrf_verify_extra(input(network, view), &output, &proof, proof_context())
         };
-        PublicKey::from_bytes(&draw_key.0).and_then(verify).is_ok()
+        let inputs =
+            [&self.output.0, &self.proof.0[..], &draw_key.0, &network.0, &view.to_be_bytes()];
+        let check = || PublicKey::from_bytes(&draw_key.0).and_then(verify).is_ok();
+        shared_work::once("check of a beacon", &inputs, check)
     }
 
     /// It leaves out the proof, which the leader can vary.

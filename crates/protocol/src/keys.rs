@@ -1,6 +1,7 @@
 //! One 32-byte secret gives a validator its four keys; a shard's producer uses only the first.
 
 mod proof;
+pub(crate) mod shared_work;
 
 pub use proof::KeyProof;
 
@@ -161,11 +162,13 @@ impl Secret {
     }
 
     pub fn vote(&self, message: &[u8]) -> VoteSignature {
-        HexBytes(self.voting.sign(message, bls::SIGNING_DOMAIN, &[]).serialize())
+        let sign = || HexBytes(self.voting.sign(message, bls::SIGNING_DOMAIN, &[]).serialize());
+        shared_work::once("vote", &[&self.seed.0, message], sign)
     }
 
     pub fn beacon(&self, network: &Digest, view: u64) -> Beacon {
-        Beacon::new(&self.draw, network, view)
+        let inputs = [&self.seed.0, &network.0, &view.to_be_bytes()[..]];
+        shared_work::once("beacon", &inputs, || Beacon::new(&self.draw, network, view))
     }
 
     /// The X25519 secret shared with the holder of `link_key`.

@@ -81,7 +81,7 @@ fn stories(validators: u16) -> impl Iterator<Item = (u16, Witness, Mishap, u64)>
 }
 
 #[test]
-#[ignore = "takes minutes; `.ci/checks/fault-seeds` runs it"]
+#[ignore = "takes minutes; `.ci/checks/long-stories` runs it"]
 fn every_story_of_a_bare_quorum_that_goes_back_keeps_its_verdicts() {
     std::thread::scope(|threads| {
         for validators in 4..=7 {

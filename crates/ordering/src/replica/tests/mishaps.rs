@@ -111,7 +111,7 @@ fn a_sample_keeps_the_batch() {
 }
 
 #[test]
-#[ignore = "takes minutes; `.ci/checks/fault-seeds` runs it"]
+#[ignore = "takes minutes; `.ci/checks/long-stories` runs it"]
 fn every_story_of_four_to_seven_keeps_the_batch() {
     std::thread::scope(|threads| {
         for validators in 4..=7 {
