@@ -142,6 +142,7 @@ impl Cluster {
     }
 
     pub fn stopped(rules: Rules) -> Self {
+        Secret::share_work_on_this_thread();
         let machines = (0..rules.validators).map(|_| Machine::default()).collect();
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
         let (wires, letters_to, delay) = <_>::default();
