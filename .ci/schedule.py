@@ -3,8 +3,9 @@
     # ci: clock=real cores=3 seconds=240 needs=workspace,wasm-chain
 
 `cores` are kept for it while it runs, and `seconds` is its usual length on 32 cores. `needs` names
-scripts in builds/. `clock=real` says that it fails if it must wait for a core, and `tier=quick`
-puts it in `.ci/run quick`.
+scripts in builds/. `clock=real` says that it fails if it must wait for a core. Other checks get
+only idle time, unless `pace=full` says that a few long threads would then end last. `tier=quick`
+puts a check in `.ci/run quick`.
 """
 
 from collections.abc import Collection
@@ -21,6 +22,7 @@ class Job:
     seconds: int
     needs: frozenset[str] = frozenset()
     has_real_clock: bool = False
+    has_full_pace: bool = False
     is_quick: bool = False
 
     @property
@@ -30,7 +32,7 @@ class Job:
     @property
     def takes_spare_time(self) -> bool:
         """It runs on any core that is idle, and leaves it the moment another job wants it."""
-        return not (self.is_build or self.has_real_clock)
+        return not (self.is_build or self.has_real_clock or self.has_full_pace)
 
 
 def parse(path: str, script: str) -> Job:
@@ -43,6 +45,7 @@ def parse(path: str, script: str) -> Job:
             seconds=int(words.pop("seconds")),
             needs=frozenset(f"builds/{it}" for it in words.pop("needs", "").split(",") if it),
             has_real_clock={"real": True, None: False}[words.pop("clock", None)],
+            has_full_pace={"full": True, None: False}[words.pop("pace", None)],
             is_quick={"quick": True, None: False}[words.pop("tier", None)],
         )
         if words:
