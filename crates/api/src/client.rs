@@ -7,7 +7,7 @@ pub use pools::{TlsError, pool_for};
 use crate::{
     hedging,
     limits::HEAD_BYTES,
-    position::{HISTORY_HEADER, UNNAMED},
+    position::{HISTORY_HEADER, HistoryTag, UNNAMED},
     wire::{
         AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
         PetitionReceipt, Progress, ProvedVerdict, Receipt, ReportPage, ShardDetail, ShardList,
@@ -20,7 +20,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use lattice_protocol::{
-    Block, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
+    Block, Digest, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
     Succession, ValidatorId, WorkProof, era_of,
 };
 use pools::Pools;
@@ -147,6 +147,8 @@ pub struct Client {
     url: String,
     /// The furthest `next` of each history's pages.
     furthest: Arc<Mutex<HashMap<HeaderValue, u64>>>,
+    /// The one that every `from` counts in, by the caller's word.
+    history: Option<HistoryTag>,
     height: Floor,
     era: Floor,
     hedges: bool,
@@ -173,6 +175,7 @@ impl Client {
             height,
             era,
             furthest,
+            history: None,
             hedges: false,
         }
     }
@@ -182,10 +185,17 @@ impl Client {
         Self { hedges: true, ..self }
     }
 
+    /// Says that each `from` counts in the history with this id. On a continued network, one that no
+    /// page of this client's has given out is otherwise refused. So store the id with the position.
+    pub fn in_history(self, id: &Digest) -> Self {
+        Self { history: Some(HistoryTag::of(id)), ..self }
+    }
+
     /// A client of another node that shares this one's pool, and can go on from its pages.
     pub fn at(&self, url: &str) -> Self {
         Self {
             furthest: self.furthest.clone(),
+            history: self.history,
             hedges: self.hedges,
             ..Self::with(self.http.clone(), url)
         }
@@ -492,6 +502,9 @@ impl Client {
         let furthest = || self.furthest.lock().expect("no holder panics");
         for (history, _) in furthest().iter().filter(|&(_, &next)| (1..=next).contains(&from)) {
             request = request.header(HISTORY_HEADER, history);
+        }
+        if let Some(HistoryTag(tag)) = self.history.filter(|_| from > 0) {
+            request = request.header(HISTORY_HEADER, tag);
         }
         let response = self.send(request).await?;
         let history = response.headers().get(HISTORY_HEADER).cloned();

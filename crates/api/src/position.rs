@@ -12,8 +12,6 @@ use lattice_protocol::{Anchor, Committee, Digest};
 pub const HISTORY_HEADER: &str = "lattice-history";
 /// Its value after a page that had none, from a node of 0.5.0 or earlier.
 pub const UNNAMED: &str = "none";
-/// Its release gave out the last ids that name no history.
-const LAST_UNNAMED_PROTOCOL: u16 = 5;
 
 /// The start of a history's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,21 +22,36 @@ impl HistoryTag {
         Self(u64::from_be_bytes(*history.0.first_chunk().expect("a digest is longer")))
     }
 
-    /// The latest in which an id without a tag can have been given out.
+    /// A position that names none may be from any, and the first has the least that all have kept.
     pub fn unnamed(genesis: &Committee) -> Self {
-        let anchors = genesis.genesis().anchors.iter();
-        let early =
-            anchors.take_while(|it| it.header.version <= LAST_UNNAMED_PROTOCOL && !it.is_tagged());
-        Self::of(&genesis.histories()[early.count()])
+        Self::of(genesis.id())
     }
 
-    /// Those that a request names. A proxy may have joined several headers with commas.
-    pub fn all_in(headers: &HeaderMap, genesis: &Committee) -> Result<Vec<Self>, ErrorBody> {
+    /// Fails unless the verdicts before `from` are the same as in each history that the request names.
+    pub fn check_page(
+        from: u64,
+        headers: &HeaderMap,
+        genesis: &Committee,
+    ) -> Result<(), ErrorBody> {
+        let named = Self::all_in(headers, genesis)?;
+        named.iter().try_for_each(|tag| tag.anchors_since(genesis, from).map(drop))?;
+        let refusal = Self::unnamed(genesis).anchors_since(genesis, from).err();
+        let Some(refusal) = refusal.filter(|_| named.is_empty()) else { return Ok(()) };
+        let step = ErrorCode::OtherHistory.because(
+            "the network has been continued, so `from` needs the header Lattice-History of the page \
+             that gave it. Send that back with each page's `next`. If you have not kept it, read \
+             again from `resume`, since later verdicts may have been replaced",
+        );
+        Err(ErrorBody { resume: refusal.resume, ..step })
+    }
+
+    /// Each is a page's tag or a history's whole id. A proxy may have joined several with commas.
+    fn all_in(headers: &HeaderMap, genesis: &Committee) -> Result<Vec<Self>, ErrorBody> {
         let lists =
             headers.get_all(HISTORY_HEADER).iter().map(|it| it.to_str().unwrap_or_default());
         let tags = lists.flat_map(|list| list.split(',')).map(|tag| match tag.trim() {
             UNNAMED => Ok(Self::unnamed(genesis)),
-            tag => tag.parse().map(Self),
+            tag => tag.parse().map(Self).or_else(|_| tag.parse().map(|id| Self::of(&id))),
         });
         let tags = tags.collect::<Result<_, _>>();
         tags.map_err(|_| ErrorCode::BadRequest.because("Lattice-History is not a page's"))

@@ -225,6 +225,8 @@ impl Follower {
         node: &Client,
         from: u64,
     ) -> Result<VerdictPage<ProvedVerdict>, ClientError> {
+        // The books have been carried into the history of the genesis file.
+        let node = &node.clone().in_history(self.succession.first().history());
         let ask =
             |known: &Succession| node.proved_verdicts_beyond(known.handovers().len(), from, PAGE);
         match ask(&self.succession).await {

@@ -5,11 +5,10 @@ use crate::{
     feed::Archive,
     limits::{PAGE_BYTES, PAGE_VERDICTS},
     position::{HISTORY_HEADER, HistoryTag},
-    server::Peer,
     source::Desk,
     wire::{ErrorBody, ErrorCode, ProvedVerdict, VerdictPage, VerdictSummary},
 };
-use axum::{Extension, Json, extract::State, http::HeaderMap, response::IntoResponse};
+use axum::{Json, extract::State, http::HeaderMap, response::IntoResponse};
 use lattice_protocol::{Evidence, Proof, Verdict};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -101,26 +100,16 @@ enum ListedVerdict {
 
 /// Final verdicts in order
 #[utoipa::path(get, path = "/v1/verdicts", tag = "verdicts",
-    params(PageQuery, ("Lattice-History" = Option<String>, Header, description = "That header of the page whose `next` is `from`")),
+    params(PageQuery, ("Lattice-History" = Option<String>, Header, description = "That header of the page whose `next` is `from`, or the id of the history that `from` counts in. A continued network needs it")),
     responses((status = 200, description = "A page of at most 1 MiB", body = VerdictPage<ListedVerdict>)),
 )]
 pub async fn list_verdicts(
     State(desk): State<Desk>,
-    Extension(peer): Extension<Peer>,
     Query(query): Query<PageQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ErrorBody> {
     let genesis = desk.source.latest().succession().first().clone();
-    let is_past_the_end = || query.from > desk.source.latest().verdict_count();
-    let named = HistoryTag::all_in(&headers, &genesis)?;
-    named.iter().try_for_each(|tag| tag.anchors_since(&genesis, query.from).map(drop))?;
-    if named.is_empty() && genesis.history() != genesis.id() && is_past_the_end() {
-        // It names no history, but cannot be from this one, unless the node lags.
-        desk.confirmation(peer).await?;
-        if is_past_the_end() {
-            HistoryTag::of(genesis.id()).anchors_since(&genesis, query.from)?;
-        }
-    }
+    HistoryTag::check_page(query.from, &headers, &genesis)?;
     let HistoryTag(tag) = HistoryTag::of(genesis.history());
     Ok(([(HISTORY_HEADER, tag.to_string())], read_page(&desk, query)?))
 }

@@ -56,13 +56,13 @@ async fn an_id_resumes_only_if_all_before_it_was_kept() {
 }
 
 #[tokio::test]
-async fn an_id_of_0_5_0_resumes() {
-    for client in old_and_new(5, false).await {
-        assert_eq!(resume(&client, "17-0-0").await, Ok(6));
+async fn an_id_of_0_5_0_resumes_only_if_all_before_it_was_kept() {
+    for version in [5, 6] {
+        let [old, new] = old_and_new(version, false).await;
+        assert_eq!(resume(&old, "17-0-0").await, Ok(6));
+        assert_eq!(resume(&new, "11-0-0").await, Ok(KEPT));
+        assert_eq!(resume(&new, "17-0-0").await, Err(410));
     }
-    let [_, continued_since] = old_and_new(6, false).await;
-    assert_eq!(resume(&continued_since, "11-0-0").await, Ok(KEPT));
-    assert_eq!(resume(&continued_since, "17-0-0").await, Err(410));
 }
 
 #[tokio::test]
@@ -125,23 +125,31 @@ async fn a_refusal_says_where_to_read_again() {
 }
 
 #[tokio::test]
-async fn a_pager_of_0_5_0_reads_all_of_a_continued_history() {
-    for version in [5, 6] {
-        let [_, new] = old_and_new(version, false).await;
-        for from in 0..12 {
+async fn a_position_that_names_no_history_skips_nothing() {
+    for (version, forked, kept) in [(5, false, KEPT), (6, false, KEPT), (6, true, 0)] {
+        let [_, new] = old_and_new(version, forked).await;
+        for from in 0..14 {
             let answer = get(&new, &format!("/v1/verdicts?from={from}")).await;
-            assert_eq!(answer.status(), 200, "{from}");
-            let page = answer.json::<VerdictPage>().await.unwrap();
-            assert_eq!((page.verdicts, page.next), (verdicts(from..12), 12));
+            if from <= kept {
+                let page = answer.json::<VerdictPage>().await.unwrap();
+                assert_eq!((page.verdicts, page.next), (verdicts(from..12), 12));
+                continue;
+            }
+            assert_eq!(answer.status(), 410);
+            let refusal = answer.json::<serde_json::Value>().await.unwrap();
+            assert_eq!(refusal["resume"]["from"], kept);
+            assert!(refusal.to_string().contains("Lattice-History"), "{refusal}");
         }
+        assert_eq!(resume(&new, "23-0-0").await, Err(410));
     }
 }
 
-/// A reader of the new history sends the very same requests.
 #[tokio::test]
-#[should_panic(expected = "verdicts are skipped")]
-async fn known_issue_a_position_that_names_no_history_skips_nothing() {
-    let [_, new] = old_and_new(5, false).await;
-    let page = get(&new, "/v1/verdicts?from=8").await.status();
-    assert!(page == 410 || resume(&new, "23-0-0").await == Err(410), "verdicts are skipped");
+async fn a_reader_that_has_stored_its_history_s_id_resumes_only_if_all_was_kept() {
+    let [old, new] = old_and_new(6, false).await;
+    for (source, refusal) in [(&old, Some(ErrorCode::OtherHistory)), (&new, None)] {
+        let history = source.genesis().await.unwrap().histories().pop().unwrap();
+        let restarted = Client::new(new.url()).in_history(&history);
+        assert_eq!(restarted.verdicts(8, 1).await.err().and_then(|it| it.code()), refusal);
+    }
 }
