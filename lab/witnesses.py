@@ -1,0 +1,190 @@
+"""Three of four validators go back to disk snapshots, and a witness must stop them.
+
+Usage: python -m lab.witnesses NEW OLD [STORY ...], with this release's program and an earlier one's.
+"""
+
+import argparse
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from pathlib import Path
+
+from checker import formats
+from checker.formats import Json
+from lab.nodes import FIRST_PORT, BrokenError, Nodes, eventually
+
+RESTORED, WITNESS = range(3), 3
+ALL = range(4)
+# Longer than a start and its hold.
+WATCHED_S = 45
+FORGERS = 2000
+
+
+class Network(Nodes):
+    """It begins under the `old` program. Each validator keeps its files in a folder of its own."""
+
+    def __init__(self, new: str, old: str, folder: Path) -> None:
+        self.new, self.old = new, old
+        for validator in ALL:
+            (folder / f"home{validator}").mkdir()
+        super().__init__(old, folder, len(ALL), shards=1)
+
+    def close(self) -> None:
+        for validator in list(self.processes):
+            self.kill(validator)
+
+    def flags(self, validator: int) -> str:
+        files = f"--data home{validator}/data --signing-record home{validator}/record"
+        return f"--key v{validator}.key {files} --api {self.address(validator)}"
+
+    def node_command(self, validator: int) -> list[str]:
+        is_first = not (self.folder / f"log{validator}").stat().st_size
+        return [*super().node_command(validator), *["--first-start"] * is_first]
+
+    def start_with(self, program: str, validators: range | list[int]) -> None:
+        self.lattice = program
+        for validator in validators:
+            self.start(validator)
+
+    def decide(self, slot: int) -> Json:
+        self.get(0, "/health")
+        self.run(f"submit --key shard0.key --slot {slot} --units 9 --node {self.address(0)}")
+        return self.get(WITNESS, f"/v1/verdicts/0/{slot}")
+
+    def serve_a_verdict_and_go_back(self, program: str) -> Json:
+        """The originals are put aside while copies go on under `program`, and come back as they were."""
+        self.start_with(self.old, ALL)
+        self.decide(1)
+        self.close()
+        for validator in RESTORED:
+            home, snapshot = f"home{validator}", f"snapshot{validator}"
+            (self.folder / home).rename(self.folder / snapshot)
+            subprocess.run(["cp", "-a", snapshot, home], cwd=self.folder, check=True)
+            self.run(f"trust {self.flags(validator)}")
+        self.start_with(program, ALL)
+        served = self.decide(2)
+        self.close()
+        for validator in RESTORED:
+            shutil.rmtree(self.folder / f"home{validator}")
+            (self.folder / f"snapshot{validator}").rename(self.folder / f"home{validator}")
+        return served
+
+    def await_hold(self, seconds_left: int) -> None:
+        def has_come() -> bool | None:
+            wait = self.get(0, "/v1/status").get("wait") or {}
+            return wait.get("seconds_left", seconds_left + 1) <= seconds_left or None
+
+        eventually("the hold", has_come)
+
+    def demand_that_they_stop(self) -> None:
+        deadline = time.monotonic() + WATCHED_S
+        while time.monotonic() < deadline:
+            if any(self.ask(validator, "/health") for validator in RESTORED):
+                raise BrokenError("they went on without a verdict that was served")
+            time.sleep(0.5)
+        logs = [(self.folder / f"log{validator}").read_text() for validator in RESTORED]
+        if sum("lacks a vote" in log for log in logs) < 2:
+            raise BrokenError("they wait, but not because the witness has exposed them")
+
+
+def late_witness(network: Network, quorum: str, witness: str) -> None:
+    network.serve_a_verdict_and_go_back(witness)
+    network.start_with(quorum, RESTORED)
+    network.await_hold(18)
+    network.start_with(witness, [WITNESS])
+    network.demand_that_they_stop()
+
+
+def no_witness(network: Network) -> None:
+    """Shows that nothing but the witness stops them in the other stories."""
+    network.serve_a_verdict_and_go_back(network.old)
+    network.start_with(network.new, RESTORED)
+    network.get(0, "/health")
+
+
+def varint(number: int) -> bytes:
+    low, rest = number & 0x7F, number >> 7
+    return bytes([low | 0x80]) + varint(rest) if rest else bytes([low])
+
+
+def lock_letter(finality: Json, view: int) -> bytes:
+    """The content of a letter that shows this finalization, as if it were of `view`."""
+    header, certificate = finality["header"], finality["certificate"]
+    fields = [bytes.fromhex(certificate[name]) for name in ("signers", "signature")]
+    fields.insert(0, formats.header_digest(header))
+    numbers = map(varint, [3, header["version"], 2, view, finality["parent_view"]])
+    return b"".join([*numbers, *(varint(len(it)) + it for it in fields), bytes(2)])
+
+
+def show_from(network: Network, host: int, content: bytes) -> None:
+    """Writes to validator 0 from a loopback address that no log names, and sends back its token."""
+
+    def sealed_with(token: bytes) -> bytes:
+        letter = b"\xff\xff" + bytes(18) + token[:2] + content
+        seal = formats.sha256(b"\0\5" + network.network + token + letter)
+        return b"\xff\xff" + seal[:8] + letter
+
+    with socket.socket(type=socket.SOCK_DGRAM) as line, suppress(TimeoutError):
+        line.bind((f"127.255.{host // 250}.{host % 250 + 1}", 0))
+        line.connect((network.host, FIRST_PORT))
+        line.settimeout(2)
+        line.send(sealed_with(bytes(10)))
+        line.send(sealed_with(line.recv(2048)[20:30]))
+
+
+def flood(network: Network) -> None:
+    """The witness has no key, and writes once, among forgers that use up the strangers' checks."""
+    finality = network.serve_a_verdict_and_go_back(network.old)["proof"]["finality"]
+    view = finality["header"]["view"]
+    network.start_with(network.new, RESTORED)
+    network.await_hold(12)
+    letters = [lock_letter(finality, view + 1)] * FORGERS
+    letters.insert(FORGERS - 100, lock_letter(finality, view))
+    with ThreadPoolExecutor(32) as hosts:
+        list(hosts.map(lambda it: show_from(network, *it), enumerate(letters)))
+    network.demand_that_they_stop()
+
+
+STORIES: dict[str, Callable[[Network], None]] = {
+    "new-witness": lambda it: late_witness(it, quorum=it.old, witness=it.new),
+    "old-witness": lambda it: late_witness(it, quorum=it.new, witness=it.old),
+    "no-witness": no_witness,
+    "flood": flood,
+}
+
+
+def passes(new: str, old: str, name: str) -> bool:
+    folder, started = Path(tempfile.mkdtemp(prefix=f"witnesses-{name}-")), time.monotonic()
+    try:
+        with closing(Network(new, old, folder)) as network:
+            STORIES[name](network)
+    except BrokenError as error:
+        print(f"{name} FAILED: {error}\n  its logs are in {folder}", flush=True)
+        return False
+    shutil.rmtree(folder)
+    print(f"{name} passed in {time.monotonic() - started:.0f} s", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m lab.witnesses", description=__doc__)
+    parser.add_argument("new", type=Path, help="this release's program")
+    parser.add_argument("old", type=Path, help="that of 0.6.0 or a later release")
+    parser.add_argument("stories", nargs="*", help=f"all by default: {', '.join(STORIES)}")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.stories) - set(STORIES):
+        parser.error(f"no such story: {', '.join(unknown)}")
+    new, old = str(arguments.new.resolve()), str(arguments.old.resolve())
+    with ThreadPoolExecutor(len(STORIES)) as pool:
+        results = list(pool.map(lambda it: passes(new, old, it), arguments.stories or STORIES))
+    return int(not all(results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
