@@ -91,14 +91,15 @@ async fn nodes_that_ran_a_sibling_history_are_reset_with_the_new_file() {
 
     homes.shell("cp better.json genesis.json; for i in 1 2; do ln -s $i/*.signed named$i; done");
     let reset = |node, more| format!("reset --forget-history {}{more}", homes.flags(node));
-    homes.folder.run(&reset(0, ""), 0);
-    homes.folder.run(&reset(1, " --signing-record named1"), 0);
+    homes.folder.says(&reset(0, ""), 2, "`--give-up 1`");
+    homes.folder.run(&reset(0, " --give-up 1"), 0);
+    homes.folder.run(&reset(1, " --give-up 1 --signing-record named1"), 0);
     // Without its journals nothing shows that a record of any other name is this network's.
-    homes.shell("rm 2/data/journal-?");
+    homes.shell("rm 2/data/journal-? 2/data/verdicts 2/data/tree 2/data/index.redb");
     homes.folder.says(&reset(2, " --signing-record named2"), 2, "that it last ran with");
     homes.folder.run(&reset(2, " --signing-record named2 --genesis worse.json"), 0);
-    for node in 0..4 {
-        homes.init(node);
+    for (node, lost) in [1, 1, 0, 0].into_iter().enumerate() {
+        homes.folder.run(&format!("init {} --give-up {lost}", homes.flags(node)), 0);
         homes.start(node);
     }
     homes.serve(1).await;

@@ -16,7 +16,8 @@ pub(super) fn views_in(path: &Path) -> Vec<Arc<dyn Disk>> {
     let network_of = |folder: &Path| FolderLabel::read(folder).owner().map(|owner| owner.network);
     let view = |entry: fs::DirEntry| {
         let nth: u64 = entry.file_name().to_str()?.strip_prefix(PREFIX)?.parse().ok()?;
-        let is_ours = network_of(&entry.path()).is_none_or(|it| Some(it) == network_of(path));
+        // A reset leaves the outer one without a label.
+        let is_ours = network_of(&entry.path()).zip(network_of(path)).is_none_or(|(a, b)| a == b);
         let view = FolderView::open(entry.path()).ok().filter(|_| is_ours)?;
         Some((nth, Arc::new(view) as Arc<dyn Disk>))
     };
