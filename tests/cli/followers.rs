@@ -251,10 +251,9 @@ async fn a_follower_stops_validators_that_are_all_back_before_a_continuation() {
     assert_that_all_stop(&homes).await;
 }
 
-/// It has no way to post what a validator would show them (`docs/recovery.md`, rule A7).
+/// The proof of the continuation passes through a follower that has gone back too, and one validator.
 #[tokio::test]
-#[should_panic(expected = "has gone on")]
-async fn known_issue_a_follower_stops_those_whose_snapshots_reach_the_anchor() {
+async fn a_follower_stops_those_whose_snapshots_reach_the_anchor() {
     let mut homes = Homes::started();
     homes.decide(1).await;
     (0..4).for_each(|node| homes.kill(node));
@@ -265,14 +264,24 @@ async fn known_issue_a_follower_stops_those_whose_snapshots_reach_the_anchor() {
     homes.shell("rm -r [123]/data [123]/*.signed*");
     (0..4).for_each(|node| homes.init(node));
     (0..4).for_each(|node| homes.start(node));
-    let _follower = Follower::start(&homes, NEAR, &[0]);
+    let (near, _far) = (Follower::start(&homes, NEAR, &[0]), Follower::start(&homes, FAR, &[NEAR]));
     homes.decide(2).await;
-    homes.until(NEAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     (0..4).for_each(|node| homes.kill(node));
+    drop(near);
     homes.shell("mv first.json genesis.json; for n in 0 1 2 3; do rm -r $n; mv old$n $n; done");
+    homes.shell(&format!("rm -r {NEAR}"));
 
     (0..4).for_each(|node| homes.start(node));
-    assert_that_all_stop(&homes).await;
+    let _near = Follower::start(&homes, NEAR, &[0]);
+    for node in 0..4 {
+        let has_stopped = async |api: &Client| {
+            let status = api.status().await.ok()?;
+            assert!(!status.ready, "validator {node} has gone on");
+            Some(status.wait? == Wait::Genesis)
+        };
+        homes.until(node, has_stopped).await;
+    }
 }
 
 /// Their files are then as in images from just after the first `init`.

@@ -4,6 +4,7 @@ use crate::{
     history::fill_page,
     wire::{ErrorBody, ErrorCode},
 };
+use lattice_node::Continuation;
 use lattice_protocol::{Change, Committee, Digest, Finality, Handover, Header, ProofError, era_of};
 use lattice_store::ProvedPage;
 use serde::{Deserialize, Serialize};
@@ -89,6 +90,10 @@ pub struct Testimony {
     pub handovers: Vec<Handover>,
     /// Of the era that the handovers lead to.
     pub finality: Option<Finality>,
+    /// Proof that the node's history was given up, as `docs/formats.md` has it. It comes alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub continued: Option<Continuation>,
 }
 
 impl Testimony {
@@ -102,7 +107,11 @@ impl Testimony {
         let consecutive = handovers.zip(known..).take_while(|(it, era)| it.era() == *era);
         let handovers = fill_page(consecutive.map(|(it, _)| it), most_bytes);
         let reached = known.saturating_add(handovers.len() as u64);
-        Self { handovers, finality: finality.filter(|it| era_of(it.header.view) <= reached) }
+        Self {
+            handovers,
+            finality: finality.filter(|it| era_of(it.header.view) <= reached),
+            continued: None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -148,6 +157,13 @@ impl Testimony {
 pub struct TestimonyReceipt {
     /// False if the node had come as far already.
     pub news: bool,
+}
+
+impl TestimonyReceipt {
+    pub fn for_continuation(is_true: bool) -> Result<Self, ErrorBody> {
+        let cause = "it does not prove that this node's history was given up";
+        is_true.then_some(Self { news: true }).ok_or_else(|| ErrorCode::BadSignature.because(cause))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

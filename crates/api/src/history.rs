@@ -228,7 +228,11 @@ impl Proved {
         let era = era_of(self.header().view);
         let handovers = self.handover_page(known..era, most_bytes)?;
         let is_reached = known.saturating_add(handovers.len() as u64) >= era;
-        Ok(Testimony { handovers, finality: self.finality.clone().filter(|_| is_reached) })
+        Ok(Testimony {
+            handovers,
+            finality: self.finality.clone().filter(|_| is_reached),
+            continued: None,
+        })
     }
 
     pub(crate) fn handover_page(

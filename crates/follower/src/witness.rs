@@ -18,6 +18,7 @@ use lattice_api::{
     limits::TESTIMONY_BYTES,
     wire::{ErrorBody, Status},
 };
+use lattice_node::{Continuation, PastCommittees};
 use lattice_protocol::{Anchor, Committee, Finality, Handover, Header};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
@@ -27,7 +28,10 @@ use tokio::time::sleep;
 /// continues the follower's own history, and it is neither stored nor served. Its witness repeats
 /// it after a restart.
 #[derive(Default)]
-pub struct Hearsay(Mutex<Arc<Heard>>);
+pub struct Hearsay {
+    heard: Mutex<Arc<Heard>>,
+    past_committees: PastCommittees,
+}
 
 #[derive(Clone, Default)]
 struct Heard {
@@ -52,14 +56,17 @@ impl Heard {
 
     /// For a node that has the first `known` handovers.
     fn testimony(&self, held: &Held, known: u64) -> Testimony {
-        let newest = held.shown.iter().chain(&self.proof.finality).max_by_key(|it| it.header.view);
-        Testimony::within(TESTIMONY_BYTES, known, self.handovers(held, known), newest.cloned())
+        Testimony::within(TESTIMONY_BYTES, known, self.handovers(held, known), self.newest(held))
+    }
+
+    fn newest(&self, held: &Held) -> Option<Finality> {
+        held.shown.iter().chain(&self.proof.finality).max_by_key(|it| it.header.view).cloned()
     }
 }
 
 impl Hearsay {
     fn heard(&self) -> Arc<Heard> {
-        self.0.lock().clone()
+        self.heard.lock().clone()
     }
 
     pub fn height(&self) -> u64 {
@@ -69,6 +76,13 @@ impl Hearsay {
     /// The server checks one proof at a time.
     pub fn hear(&self, held: &Held, testimony: Testimony) -> Result<TestimonyReceipt, ErrorBody> {
         let (heard, own) = (self.heard(), held.succession.current());
+        if let Some(shown) = testimony.continued {
+            let is_true = shown.is_true(&held.succession, &self.past_committees);
+            if is_true {
+                Arc::make_mut(&mut self.heard.lock()).proof.continued = Some(shown);
+            }
+            return TestimonyReceipt::for_continuation(is_true);
+        }
         let later = heard.committee.as_ref().filter(|it| it.era() > own.era());
         let mut committee = later.unwrap_or(own).clone();
         let (news, receipt) =
@@ -76,8 +90,9 @@ impl Hearsay {
         if !news.is_empty() {
             let earlier = heard.proof.handovers.iter().filter(|it| it.era() >= own.era());
             let handovers = earlier.cloned().chain(news.handovers).collect();
-            let proof = Testimony { handovers, finality: news.finality };
-            *self.0.lock() = Arc::new(Heard { proof, committee: Some(committee) });
+            let continued = heard.proof.continued.clone();
+            let proof = Testimony { handovers, finality: news.finality, continued };
+            *self.heard.lock() = Arc::new(Heard { proof, committee: Some(committee) });
         }
         receipt
     }
@@ -107,6 +122,27 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
     let Some(nth) = genesis.histories().iter().position(|it| *it == theirs) else { return Ok(()) };
     // A snapshot may bring back an earlier genesis file.
     let anchor = genesis.genesis().anchors.get(nth);
+    show_log(upstream, status, (&held, &heard), anchor).await?;
+    // If it reaches the anchor, only this stops it. It comes last, since 0.6.0 refuses it.
+    let has_earlier_file = anchor.is_some();
+    let continued = blocking(move || match has_earlier_file {
+        true => Continuation::after(nth, &held.succession, heard.newest(&held)),
+        false => heard.proof.continued.clone(),
+    });
+    if let continued @ Some(_) = continued.await {
+        let proof = Testimony { continued, ..Testimony::default() };
+        json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&proof)).await?;
+    }
+    Ok(())
+}
+
+/// As far as the `anchor`, if that has ended the upstream's history.
+async fn show_log(
+    upstream: &Upstream,
+    status: &Status,
+    (held, heard): (&Arc<Held>, &Arc<Heard>),
+    anchor: Option<&Anchor>,
+) -> Result<(), Failure> {
     let reached = held.header().height.max(heard.header().height);
     if status.height >= anchor.map_or(reached, |it| it.header.height) {
         return Ok(());
@@ -173,7 +209,7 @@ mod tests {
             state: <_>::default(),
             changes: Vec::new(),
         });
-        let proof = Testimony { handovers: handovers.to_vec(), finality: None };
+        let proof = Testimony { handovers: handovers.to_vec(), ..Testimony::default() };
         let anchor = Anchor {
             header: header(2),
             view: header(2).view,

@@ -56,7 +56,8 @@ pub async fn get_stretch(
 }
 
 fn stretch(proved: &Proved, query: StretchQuery, hops: u8) -> Result<Stretch, ErrorBody> {
-    let Testimony { handovers, finality } = proved.testimony(query.known_handovers, PAGE_BYTES)?;
+    let Testimony { handovers, finality, .. } =
+        proved.testimony(query.known_handovers, PAGE_BYTES)?;
     let history = *proved.succession().first().history();
     let mut stretch = Stretch { history, hops, handovers, finality, page: None };
     let size = query.size.unwrap_or(stretch.tip().map_or(0, |tip| tip.verdict_count));

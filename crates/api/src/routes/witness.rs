@@ -20,6 +20,9 @@ pub async fn submit_proof(
     _: Query<NoKeys>,
     Submission(testimony): Submission<Testimony>,
 ) -> Result<Json<TestimonyReceipt>, ErrorBody> {
+    if let Some(shown) = testimony.continued {
+        return TestimonyReceipt::for_continuation(api.node.witness_continuation(shown)).map(Json);
+    }
     let mut committee = api.node.succession().current().clone();
     let shown = api.node.settled().finality.as_ref().map_or(0, |finality| finality.header.view);
     let (news, receipt) = testimony.news(&mut committee, shown);
