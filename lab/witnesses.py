@@ -1,6 +1,6 @@
 """Three of four validators go back to disk snapshots, and a witness must stop them.
 
-Usage: python -m lab.witnesses NEW OLD [STORY ...], with this release's program and an earlier one's.
+Usage: python -m lab.witnesses NEW OLD [STORY ...], with the programs of two releases.
 """
 
 import argparse
@@ -58,7 +58,7 @@ class Network(Nodes):
         return self.get(WITNESS, f"/v1/verdicts/0/{slot}")
 
     def serve_a_verdict_and_go_back(self, program: str) -> Json:
-        """The originals are put aside while copies go on under `program`, and come back as they were."""
+        """Copies go on under `program`, and then the originals come back as they were."""
         self.start_with(self.old, ALL)
         self.decide(1)
         self.close()
