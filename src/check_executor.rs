@@ -1,11 +1,10 @@
 use crate::{
     exit,
     output::Output,
-    worker::{self, Placement},
+    worker::{self, Placement, Terms, WARNINGS},
 };
 use lattice_api::wire::word;
-use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks};
-use lattice_process::{Level, LogFormat};
+use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks, serve_checks};
 use lattice_protocol::{Block, Digest};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
@@ -21,7 +20,7 @@ Examples:
   lattice check-executor
   lattice check-executor --shard 3 --units 5000000 --salt \"$(sha256sum < block | cut -c-64)\" --json
 
-It checks that a worker starts soon, that results are equal however a run is cut, that calls are
+It checks that a confined worker starts soon, that results are equal however a run is cut, that calls are
 short, that the time which a lane would sign is the time that a run took, that the probe is steady,
 and that any data source fetches and releases data. It runs the executor's test block, or makes one
 up. A real block of up to a second shows more, so name one too, in the folder where a node would run.
@@ -40,6 +39,9 @@ pub struct Args {
     /// That block's slot
     #[arg(long, default_value_t = 0, requires = "salt")]
     slot: u32,
+    /// Check it as `node --unconfined` would run it
+    #[arg(long)]
+    unconfined: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -59,9 +61,10 @@ pub fn run<E: Executor>(
     executor: impl Fn() -> E,
     placement: Placement,
 ) -> anyhow::Result<ExitCode> {
-    if let Some(served) = args.worker.serve(&executor) {
+    if let Some(served) = args.worker.serve(&executor, |it| serve_checks(it, &executor)) {
         return served;
     }
+    let terms = Terms::new::<E>(placement, args.unconfined, Vec::new(), &[])?;
     check_cpu_clocks()?;
     if args.as_child {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -76,9 +79,10 @@ pub fn run<E: Executor>(
         salt,
         result: Digest::default(),
     });
-    let command = || worker::command((LogFormat::Text, Level::WARN));
-    let worker = matches!(placement, Placement::Worker).then_some(command);
-    let checks = check_contract(executor, worker, block)?;
+    let checker = terms.once(WARNINGS);
+    let worker = move || terms.impose(worker::command(WARNINGS));
+    let workers = matches!(placement, Placement::Worker).then_some((worker, checker));
+    let checks = check_contract(executor, workers, block)?;
     let passed = checks.iter().all(|check| check.passed);
     output.print(&Findings { passed, checks })?;
     Ok(if as_child {
@@ -88,7 +92,7 @@ pub fn run<E: Executor>(
     })
 }
 
-/// Most checks call the executor directly, so its exit or crash would be theirs.
+/// The checks call the data source directly, so its exit or crash would be theirs.
 fn check_in_a_child(output: Output) -> anyhow::Result<ExitCode> {
     let status = worker::this_program().arg("--as-child").status()?;
     if ![PASSED, FAILED].map(|code| Some(code.into())).contains(&status.code()) {

@@ -61,6 +61,9 @@ struct Choices {
     /// Take the data folder for this validator's, although nothing in it shows that
     #[arg(long)]
     adopt: bool,
+    /// Run a chain's executor without confinement, so that a hole in it gives a block the keys
+    #[arg(long)]
+    unconfined: bool,
     /// How logs are written to standard error [default: text]
     #[arg(long, value_name = "FORMAT", ignore_case = true)]
     #[serde(alias = "log-format", deserialize_with = "log_format")]
@@ -91,6 +94,8 @@ pub struct Config {
     pub join: bool,
     pub roster: Option<PathBuf>,
     pub adopt: bool,
+    /// See [`lattice_execution::Confinement::Off`].
+    pub unconfined: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
 }
@@ -122,6 +127,7 @@ impl Config {
             join: flags.join || file.join,
             roster: flags.roster.or(file.roster.map(|at| home.join(at))),
             adopt: flags.adopt || file.adopt,
+            unconfined: flags.unconfined || file.unconfined,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
             log_level: flags.log_level.or(file.log_level).unwrap_or(Level::INFO),
         })
@@ -144,7 +150,9 @@ impl Config {
         ];
         let roster = self.roster.as_deref().map(absolute).transpose()?.map(|at| ("roster", at));
         let settings = settings.into_iter().chain(roster);
-        let switches = [("join", self.join), ("adopt", self.adopt)].into_iter().filter(|it| it.1);
+        let switches =
+            [("join", self.join), ("adopt", self.adopt), ("unconfined", self.unconfined)];
+        let switches = switches.into_iter().filter(|it| it.1);
         let settings = settings.map(|(key, value)| (key.into(), value.into()));
         let settings = settings.chain(switches.map(|(key, value)| (key.into(), value.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())

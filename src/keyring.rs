@@ -55,6 +55,12 @@ impl KeyFiles {
         found
     }
 
+    /// Without links. A piped key has none.
+    pub fn real_paths(&self) -> Vec<PathBuf> {
+        let all = [vec![self.0.clone()], self.neighbours(NEXT), self.neighbours(RETIRED)].concat();
+        all.iter().flat_map(fs::canonicalize).collect()
+    }
+
     /// The named key first. Only that one must be readable.
     pub fn secrets(&self) -> anyhow::Result<Vec<Secret>> {
         // In the order in which a key moves through the names, so that none slips past.

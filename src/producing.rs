@@ -1,13 +1,84 @@
 //! What a producer needs of an executor: a block's true result, and how many units fit a time.
 //! It goes by the wall clock, so it works where the CPU clock is too coarse for a validator.
 
+use crate::{
+    keyring::KeyFiles,
+    worker::{self, Placement, Terms, WARNINGS},
+};
 use anyhow::{anyhow, bail, ensure};
-use lattice_execution::{Clock, Executor, LocalError, RunState, Speed};
-use lattice_protocol::{Block, Digest};
-use std::time::{Duration, Instant};
+use lattice_execution::{Clock, Executor, LocalError, RunState, Speed, answer_once, ask_once};
+use lattice_protocol::{Block, Digest, Secret};
+use serde::{Deserialize, Serialize};
+use std::{
+    path::Path,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
 /// A stretch of units that takes this long can be timed.
 const MEASURABLE: Duration = Duration::from_millis(1);
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Run a chain's executor without confinement, in the process that holds the key
+    #[arg(long)]
+    unconfined: bool,
+    #[command(flatten)]
+    worker: worker::Args,
+}
+
+/// A block, and what the executor is to fill in.
+#[derive(Serialize, Deserialize)]
+pub struct Draft {
+    pub block: Block,
+    /// The time that its units are to take.
+    pub work: Option<Duration>,
+    /// For how long its result is to be sought.
+    pub result_within: Option<Duration>,
+}
+
+impl Args {
+    /// `None` in the command's own process.
+    pub fn serve<E: Executor>(&self, executor: impl Fn() -> E) -> Option<anyhow::Result<ExitCode>> {
+        let complete =
+            |draft: Draft| Ok(draft.complete(executor()).map_err(|error| format!("{error:.1000}")));
+        self.worker.serve(&executor, |confinement| answer_once::<E, _, _>(confinement, complete))
+    }
+
+    /// A producer's blocks hold its users' code, so they are kept from its key too.
+    pub fn complete<E: Executor>(
+        &self,
+        draft: Draft,
+        executor: impl Fn() -> E,
+        (key, secret): (&Path, &Secret),
+    ) -> anyhow::Result<Block> {
+        if draft.work.is_none() && draft.result_within.is_none() {
+            return Ok(draft.block);
+        }
+        if self.unconfined || worker::is_built_in::<E>() {
+            return draft.complete(executor());
+        }
+        let (private, secrets) = (KeyFiles::beside(key).real_paths(), std::slice::from_ref(secret));
+        let terms = Terms::new::<E>(Placement::Worker, false, private, secrets)?;
+        let answer: Result<_, String> = ask_once(terms.once(WARNINGS), &draft)
+            .map_err(|cause| anyhow!("{}. Or give --result, or --unconfined", failed(cause)))?;
+        answer.map_err(anyhow::Error::msg)
+    }
+}
+
+impl Draft {
+    fn complete(self, mut executor: impl Executor) -> anyhow::Result<Block> {
+        let mut block = self.block;
+        if let Some(work) = self.work {
+            block.units = speed(&mut executor, &block)?.units(work);
+        }
+        if let Some(limit) = self.result_within {
+            block.result = result(executor, &block, limit)?;
+        }
+        Ok(block)
+    }
+}
 
 struct Trial<'a, E: Executor> {
     executor: &'a mut E,
@@ -48,11 +119,7 @@ fn failed(cause: LocalError) -> anyhow::Error {
 }
 
 /// Gives up after `limit`, or at once where the units foretell that it would.
-pub fn result<E: Executor>(
-    mut executor: E,
-    block: &Block,
-    limit: Duration,
-) -> anyhow::Result<Digest> {
+fn result<E: Executor>(mut executor: E, block: &Block, limit: Duration) -> anyhow::Result<Digest> {
     let too_long = format!(
         "finding the result of {} units would take over {}; give --result, or a longer --timeout",
         block.units,
@@ -72,7 +139,7 @@ pub fn result<E: Executor>(
 }
 
 /// Times the first few dozen milliseconds of an endless block like this one.
-pub fn speed(executor: &mut impl Executor, like: &Block) -> anyhow::Result<Speed> {
+fn speed(executor: &mut impl Executor, like: &Block) -> anyhow::Result<Speed> {
     let mut trial = Trial::start(executor, &Block { units: u64::MAX, ..*like })?;
     let mut units = 1_u64;
     // Twice in a row, since a wait for a core can make any one stretch look long.

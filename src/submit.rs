@@ -1,7 +1,7 @@
 use crate::{
     evidence, exit, genesis, key_files,
     output::{Output, describe},
-    producing,
+    producing::{self, Draft},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
@@ -65,6 +65,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE", default_value = genesis::DEFAULT_FILE)]
     genesis: PathBuf,
     #[command(flatten)]
+    producing: producing::Args,
+    #[command(flatten)]
     remote: Remote,
     #[command(flatten)]
     output: Output,
@@ -78,6 +80,9 @@ enum Answer {
 }
 
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+    if let Some(served) = args.producing.serve(&executor) {
+        return served;
+    }
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     args.learn_shards(&mut succession, &secret)?;
@@ -89,7 +94,8 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
             if !is_held && !args.is_taken(shard)? {
                 continue;
             }
-            let block = args.block(succession.current(), shard, executor())?;
+            let draft = args.draft(succession.current(), shard);
+            let block = args.producing.complete(draft, &executor, (&args.key, &secret))?;
             // Only now, so that a block which cannot be made is refused without a node.
             let is_fixed = |it: &Succession| args.fixed_shard(it).is_some();
             if args.shard.is_none() && is_fixed(&succession) {
@@ -263,24 +269,13 @@ impl Args {
         }
     }
 
-    fn block(
-        &self,
-        committee: &Committee,
-        shard: u16,
-        mut executor: impl Executor,
-    ) -> anyhow::Result<Block> {
+    fn draft(&self, committee: &Committee, shard: u16) -> Draft {
         let slot = self.slot;
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
-        let mut block = Block { shard, slot, units: self.units, salt, result };
-        if let Some(work) = self.work {
-            block.units = producing::speed(&mut executor, &block)?.units(work);
-        }
-        if self.result.is_none() {
-            let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
-            block.result = producing::result(executor, &block, limit)?;
-        }
-        Ok(block)
+        let block = Block { shard, slot, units: self.units, salt, result };
+        let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
+        Draft { block, work: self.work, result_within: self.result.is_none().then_some(limit) }
     }
 }
 

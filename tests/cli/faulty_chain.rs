@@ -1,13 +1,17 @@
 //! The `lattice` command with an executor that a block can break, and such a data source.
 //!
-//! A file `fault` in a node's folder names a further method and the way in which that fails. Methods
-//! that serve a block do so for each salt that begins with two fives, and others once.
+//! A file `faults/fault` in a node's folder names a further method and the way in which that fails.
+//! Methods that serve a block do so for each salt that begins with two fives. Others do so once for each
+//! byte in the pipe `faults/turns`, since a confined worker can write nothing.
 
 use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState, ValidatorId};
 use lattice_execution::{Chain, Workload};
+use rustix::fs::{Mode, OFlags};
 use std::{
-    fs,
+    fs::{self, File},
     hint::black_box,
+    io::Read,
+    path::PathBuf,
     process::{self, ExitCode},
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -18,18 +22,23 @@ const CURSED: u8 = 0x55;
 /// Fetches of such salts take two seconds, so that they are under way when another ends their process.
 const DISTANT: u8 = 0x66;
 
+fn takes_a_turn() -> bool {
+    let turns = rustix::fs::open("faults/turns", OFlags::NONBLOCK, Mode::empty());
+    turns.is_ok_and(|turns| File::from(turns).read_exact(&mut [0]).is_ok())
+}
+
 fn enter(method: &str, salt: Option<&Digest>) -> Result<(), LocalError> {
     if salt.is_some_and(|salt| salt.0[0] != CURSED) {
         return Ok(());
     }
-    let fault = fs::read_to_string("fault").unwrap_or_default();
+    let fault = fs::read_to_string("faults/fault").unwrap_or_default();
     let Some((_, way)) = fault.split_once(' ').filter(|&(named, _)| named == method) else {
         return Ok(());
     };
-    if salt.is_none() && fs::remove_file("fault").is_err() {
+    if salt.is_none() && !takes_a_turn() {
         return Ok(());
     }
-    fs::write("../struck", "")?;
+    eprintln!("the fault strikes");
     match way {
         "error" => return Err("input/output error".into()),
         "slow-error" => {
@@ -63,6 +72,10 @@ impl Drop for Run {
 impl<const EVEN: bool> Executor for Faulty<EVEN> {
     type Run = Run;
     const EVEN_UNITS: bool = EVEN;
+
+    fn readable() -> Vec<PathBuf> {
+        vec!["faults".into()]
+    }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         enter("begin", Some(&block.salt))?;

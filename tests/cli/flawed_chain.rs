@@ -5,6 +5,7 @@ use lattice_execution::{Chain, Workload, thread_cpu_time};
 use std::{
     env, fs,
     hint::black_box,
+    path::{Path, PathBuf},
     process::{self, ExitCode},
     sync::LazyLock,
     thread,
@@ -12,6 +13,7 @@ use std::{
 };
 
 static FLAW: LazyLock<String> = LazyLock::new(|| env::var("FLAW").unwrap_or_default());
+const BLOCKS: &str = "blocks";
 const STEPS_IN_A_UNIT: u64 = 5000;
 
 /// The built-in workload. A block's data is an empty file.
@@ -19,6 +21,10 @@ const STEPS_IN_A_UNIT: u64 = 5000;
 struct Flawed {
     shared: Chain,
     probes: u64,
+}
+
+fn file_of(salt: &Digest) -> PathBuf {
+    Path::new(BLOCKS).join(salt.to_string())
 }
 
 fn compute(time: Duration) {
@@ -41,9 +47,17 @@ impl Executor for Flawed {
     type Run = Run;
     const EVEN_UNITS: bool = true;
 
+    fn readable() -> Vec<PathBuf> {
+        match FLAW.as_str() {
+            "unnamed-folder" => Vec::new(),
+            "greedy" => vec![".".into()],
+            _ => vec![BLOCKS.into()],
+        }
+    }
+
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
         if block.shard != u16::MAX {
-            fs::read(block.salt.to_string())?;
+            fs::read(file_of(&block.salt))?;
         }
         if *FLAW == "long-begin" {
             compute(Duration::from_millis(220));
@@ -70,6 +84,7 @@ impl Executor for Flawed {
             "deadlock" => thread::sleep(Duration::MAX),
             "exit" => process::exit(0),
             "exit-when-cut" if (units, *done) == (1, 500) => process::exit(0),
+            "writes-when-cut" if (units, *done) == (1, 500) => _ = fs::write("note", ""),
             "memory" => drop(black_box(vec![0_u8; Self::MEMORY_LIMIT as usize])),
             "panic" => panic!("division by zero"),
             _ => {}
@@ -100,6 +115,7 @@ impl Executor for Flawed {
     }
 
     fn data_source() -> Result<Option<impl DataSource>, LocalError> {
+        fs::create_dir_all(BLOCKS)?;
         if *FLAW == "settings" { Err("no such peer".into()) } else { Ok(Some(Files)) }
     }
 }
@@ -116,23 +132,26 @@ impl DataSource for Files {
         if block.salt != Digest::default() || *FLAW == "failing-fetch" {
             return Err("not found".into());
         }
-        Ok(fs::write(block.salt.to_string(), "")?)
+        Ok(fs::write(file_of(&block.salt), "")?)
     }
 
     fn release(&self, salt: &Digest) -> Result<(), LocalError> {
-        if *FLAW == "leak" { Ok(()) } else { Ok(fs::remove_file(salt.to_string())?) }
+        if *FLAW == "leak" { Ok(()) } else { Ok(fs::remove_file(file_of(salt))?) }
     }
 
     fn held(&self) -> Result<Vec<Digest>, LocalError> {
-        let files = fs::read_dir(".")?.flatten();
+        let files = fs::read_dir(BLOCKS)?.flatten();
         Ok(files.filter_map(|file| file.file_name().to_str()?.parse().ok()).collect())
     }
 }
 
 fn main() -> ExitCode {
     let has = |flag| env::args().any(|word| word.starts_with(flag));
-    if *FLAW == "slow-start" && has("--worker=") {
+    if *FLAW == "slow-start" && has("--worker=") && !has("--worker-once") {
         thread::sleep(Duration::from_secs(31));
     }
-    lattice::main_with(Flawed::default)
+    match FLAW.as_str() {
+        "trusted" => lattice::main_with_trusted(Flawed::default),
+        _ => lattice::main_with(Flawed::default),
+    }
 }

@@ -1,6 +1,7 @@
 //! `lattice check-executor`, on sound executors and on one with each flaw, and a flawed data
 //! source on real nodes.
 
+mod confined;
 mod every_fault;
 
 use crate::{Folder, LATTICE, walkthrough::follow_the_manual_with};
@@ -94,6 +95,15 @@ fn calls_that_are_long_or_never_return_are_named() {
         ("exit", &[("calls", "exit status: 0")]),
         ("exit-when-cut", &[("calls", "exit status: 0")]),
         ("memory", &[("calls", "SIGABRT")]),
+    ]);
+}
+
+#[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn what_a_confined_worker_may_not_do_is_named() {
+    assert_found(&[
+        ("unnamed-folder", &[("fetch", "it tried to read blocks/0000")]),
+        ("writes-when-cut", &[("calls", "it tried to write note")]),
     ]);
 }
 

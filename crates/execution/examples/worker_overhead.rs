@@ -70,7 +70,7 @@ fn echo() -> io::Result<()> {
 
 fn main() -> io::Result<()> {
     match env::args().nth(1).as_deref() {
-        Some("worker") => return serve(|| Workload),
+        Some("worker") => return serve(&<_>::default(), || Workload),
         Some("echo") => return echo(),
         _ => {}
     }

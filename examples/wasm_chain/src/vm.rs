@@ -1,8 +1,8 @@
 //! wasmi behind [`Executor`].
 
-use crate::{LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources};
+use crate::{BROUGHT, FETCHED, LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources};
 use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState};
-use std::{hint::black_box, path::Path};
+use std::{hint::black_box, path::{Path, PathBuf}};
 use wasmi::{
     CompilationMode, Config, EnforcedLimits, Engine, Error, Linker, Module, Store, TrapCode,
     TypedFunc, TypedResumableCall, TypedResumableCallOutOfFuel, errors::ErrorKind,
@@ -64,6 +64,10 @@ impl Run {
 
 impl Executor for Vm {
     type Run = Run;
+
+    fn readable() -> Vec<PathBuf> {
+        [BROUGHT, FETCHED].map(|folder| Path::new(HOME).join(folder)).into()
+    }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         if block.salt == Digest::of(&[&self.test_module]) {

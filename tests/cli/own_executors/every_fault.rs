@@ -3,11 +3,15 @@
 use super::program;
 use crate::{FIRST_START, Folder};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    fs::{CWD, Mode, mkfifoat},
+    process::{Pid, Signal, kill_process},
+};
 use serde_json::Value;
 use std::{
     env,
     fs::{self, File},
+    io::Write,
     net::Ipv4Addr,
     panic::catch_unwind,
     process::{Child, Command, Output},
@@ -31,6 +35,8 @@ struct Network {
     folder: Folder,
     host: Ipv4Addr,
     nodes: Vec<Child>,
+    /// A pipe keeps its bytes only while it is open.
+    turns: Vec<File>,
 }
 
 impl Drop for Network {
@@ -45,13 +51,13 @@ impl Drop for Network {
 impl Network {
     fn found() -> Self {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
-        let network = Self { folder: Folder::new(), host, nodes: Vec::new() };
+        let network = Self { folder: Folder::new(), host, nodes: Vec::new(), turns: Vec::new() };
         let must = |home: &str, words: &str| {
             let output = network.command(home, words).output().unwrap();
             assert!(output.status.success(), "{words}: {output:?}");
         };
         for node in 0..4 {
-            fs::create_dir(network.folder.path(&node.to_string())).unwrap();
+            fs::create_dir_all(network.folder.path(&format!("{node}/faults"))).unwrap();
             must(".", &format!("keygen {node}/v --address {host}:760{node}"));
         }
         ["keygen s0", "keygen s1"].into_iter().for_each(|words| must(".", words));
@@ -88,11 +94,16 @@ impl Network {
         });
     }
 
-    fn break_all(&self, method: &str, way: &str) {
+    fn break_all(&mut self, method: &str, way: &str) {
         for node in 0..4 {
+            let pipe = self.folder.path(&format!("{node}/faults/turns"));
+            mkfifoat(CWD, &pipe, Mode::RUSR | Mode::WUSR).unwrap();
+            let mut turns = File::options().read(true).write(true).open(pipe).unwrap();
+            turns.write_all(&[0]).unwrap();
+            self.turns.push(turns);
             self.folder.write("fault-to-be", format!("{method} {way}"));
             let [from, to] =
-                ["fault-to-be", &format!("{node}/fault")].map(|it| self.folder.path(it));
+                ["fault-to-be", &format!("{node}/faults/fault")].map(|it| self.folder.path(it));
             fs::rename(from, to).unwrap();
         }
     }
@@ -161,7 +172,9 @@ fn try_out(method: &str, way: &str, seed: u64) {
             });
         }
     });
-    within_a_minute("the fault has struck", || network.folder.path("struck").exists());
+    within_a_minute("the fault has struck", || {
+        (0..4).any(|node| network.folder.read(&format!("{node}/log")).contains("the fault strikes"))
+    });
     assert!(
         network.nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()),
         "a node exited"

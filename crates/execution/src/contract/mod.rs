@@ -8,13 +8,17 @@ mod probe;
 mod runs;
 mod timing;
 
-use crate::{CpuShare, Executor, Isolated, Meter, Stopwatch, panics::caught};
+use crate::{
+    Confinement, CpuShare, Executor, Isolated, Meter, Stopwatch, answer_once, ask_once,
+    panics::caught,
+};
 use calls::Calls;
 use fetching::Fetching;
 use lattice_protocol::Block;
-use runs::Subject;
-use serde::Serialize;
+use runs::{Sample, Subject};
+use serde::{Deserialize, Serialize};
 use std::{
+    borrow::Cow,
     io,
     process::{Command, ExitStatus},
     sync::{
@@ -31,7 +35,7 @@ const STACK_BYTES: usize = 8 << 20;
 const LONGEST_START: Duration = Duration::from_secs(30);
 const LONGEST_OPENING: Duration = Duration::from_secs(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Check {
     Start,
@@ -43,13 +47,13 @@ pub enum Check {
     Release,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checked {
     pub check: Check,
     pub passed: bool,
     pub found: String,
     /// How to mend it, if it failed.
-    pub remedy: Option<&'static str>,
+    pub remedy: Option<Cow<'static, str>>,
 }
 
 struct Breach {
@@ -68,14 +72,18 @@ impl Checked {
     /// The executor has ended the process that made the checks.
     pub fn ended_with(status: ExitStatus) -> Self {
         let found = format!("the executor or its source ended the check's process with {status}");
-        Self::new(Check::Calls, breach(found, lane::DEADLY))
+        Self::deadly(found)
+    }
+
+    fn deadly(found: impl ToString) -> Self {
+        Self::new(Check::Calls, breach(found.to_string(), lane::DEADLY))
     }
 
     fn new(check: Check, outcome: Outcome) -> Self {
         match outcome {
             Ok(found) => Self { check, passed: true, found, remedy: None },
             Err(Breach { found, remedy }) => {
-                Self { check, passed: false, found, remedy: Some(remedy) }
+                Self { check, passed: false, found, remedy: Some(remedy.into()) }
             }
         }
     }
@@ -83,23 +91,44 @@ impl Checked {
 
 /// Runs `block`, whose claimed result it ignores, and the executor's test block. With neither it makes
 /// one up. Checks that a failure leaves no ground for are left out. If the executor hangs, its thread
-/// is left behind. `worker` starts a lane's worker process, if lanes have one.
+/// is left behind. If lanes have `workers`, the first leads to [`serve`](crate::serve) and the second
+/// to [`serve_checks`], and the executor runs only there.
 pub fn check_contract<E: Executor>(
     executor: impl Fn() -> E,
-    worker: Option<impl Fn() -> Command + Send + 'static>,
+    workers: Option<(impl Fn() -> Command + Send + 'static, Command)>,
     block: Option<Block>,
 ) -> io::Result<Vec<Checked>> {
+    let Some((worker, checker)) = workers else {
+        let (lane, executors) =
+            (Stopwatch::new(executor(), CpuShare::FULL), [executor(), executor()]);
+        return watch(move |calls, tell| {
+            check_all::<E>(lane, block, calls, tell, |it| check_runs(executors, it, calls, tell));
+        });
+    };
     let began = Instant::now();
-    match worker.map(Isolated::start) {
-        None => watch_checks(Stopwatch::new(executor(), CpuShare::FULL), executor, block),
-        Some(Ok(lane)) => {
-            let start = Checked::new(Check::Start, check_start(began.elapsed()));
-            Ok([vec![start], watch_checks(lane, executor, block)?].concat())
-        }
-        Some(Err(error)) => {
-            Ok(vec![Checked::new(Check::Calls, breach(error.to_string(), lane::DEADLY))])
-        }
-    }
+    let lane = match Isolated::start(worker) {
+        Ok(lane) => lane,
+        Err(error) => return Ok(vec![Checked::deadly(error)]),
+    };
+    let start = Checked::new(Check::Start, check_start(began.elapsed()));
+    let others = watch(move |calls, tell| {
+        check_all::<E>(lane, block, calls, tell, |samples| {
+            let checks = ask_once(checker, &samples);
+            checks.unwrap_or_else(|error| vec![Checked::deadly(error)]).into_iter().for_each(tell);
+        });
+    })?;
+    Ok([vec![start], others].concat())
+}
+
+/// Makes the checks that call the executor directly, for [`check_contract`].
+pub fn serve_checks<E: Executor>(
+    confinement: &Confinement,
+    executor: impl Fn() -> E,
+) -> io::Result<()> {
+    answer_once::<E, _, _>(confinement, |samples| {
+        let executors = [executor(), executor()];
+        watch(move |calls, tell| check_runs(executors, samples, calls, tell))
+    })
 }
 
 fn check_start(time: Duration) -> Outcome {
@@ -118,18 +147,16 @@ fn check_opening(time: Duration) -> Result<(), Breach> {
     }
 }
 
-fn watch_checks<E: Executor>(
-    mut lane: impl Meter + Send + 'static,
-    executor: impl Fn() -> E,
-    block: Option<Block>,
+/// Gives what `make_checks` tells, up to a call that hangs or panics.
+fn watch(
+    make_checks: impl FnOnce(&Calls, &dyn Fn(Checked)) + Send + 'static,
 ) -> io::Result<Vec<Checked>> {
-    lane.limit_calls(calls::HANG.as_micros() as u64);
-    let (calls, executors) = (Arc::new(Calls::new()), [executor(), executor()]);
+    let calls = Arc::new(Calls::new());
     let ((sender, checks), watched) = (mpsc::channel(), calls.clone());
     thread::Builder::new().name("executor".into()).stack_size(STACK_BYTES).spawn(move || {
-        let tell = |check, outcome| _ = sender.send(Checked::new(check, outcome));
-        if let Err(text) = caught(|| check_all(executors, lane, block, &calls, tell)) {
-            _ = sender.send(calls.blame_for_panic(&text));
+        let tell = |checked| _ = sender.send(checked);
+        if let Err(text) = caught(|| make_checks(&calls, &tell)) {
+            tell(calls.blame_for_panic(&text));
         }
     })?;
     let mut all = Vec::new();
@@ -148,12 +175,14 @@ fn watch_checks<E: Executor>(
 }
 
 fn check_all<E: Executor>(
-    [mut executor, mut another]: [E; 2],
     mut lane: impl Meter,
     block: Option<Block>,
     calls: &Calls,
-    tell: impl Fn(Check, Outcome),
+    tell: &dyn Fn(Checked),
+    check_runs: impl FnOnce(Vec<Sample>),
 ) {
+    let tell = |check, outcome| tell(Checked::new(check, outcome));
+    lane.limit_calls(calls::HANG.as_micros() as u64);
     let began = Instant::now();
     let mut fetching = match Fetching::open(E::data_source(), calls) {
         Ok(fetching) => fetching,
@@ -165,18 +194,31 @@ fn check_all<E: Executor>(
     let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block));
     let has_data = !matches!(fetched, Some(Err(_)));
     fetched.into_iter().for_each(|outcome| tell(Check::Fetch, outcome));
-    match has_data.then(|| Subject::all(&mut executor, &mut lane, block, calls)) {
-        Some(Ok(subjects)) => {
-            tell(Check::Results, runs::check_results(&subjects));
-            tell(Check::Calls, runs::check_calls(&subjects));
-            let probe = probe::check(&mut executor, &mut another, calls);
-            tell(Check::Timing, timing::check(another, &subjects[0].block, calls));
-            tell(Check::Probe, probe);
-        }
+    match has_data.then(|| Sample::all(&mut lane, block)) {
+        Some(Ok(samples)) => check_runs(samples),
         Some(Err(breach)) => tell(Check::Calls, Err(breach)),
         None => {}
     }
     if let Some(outcome) = fetching.and_then(Fetching::check_release) {
         tell(Check::Release, outcome);
     }
+}
+
+fn check_runs<E: Executor>(
+    [mut executor, mut another]: [E; 2],
+    samples: Vec<Sample>,
+    calls: &Calls,
+    tell: &dyn Fn(Checked),
+) {
+    let tell = |check, outcome| tell(Checked::new(check, outcome));
+    let subjects = samples.into_iter().map(|sample| Subject::run(sample, &mut executor, calls));
+    let subjects = match subjects.collect::<Result<Vec<_>, _>>() {
+        Ok(subjects) => subjects,
+        Err(breach) => return tell(Check::Calls, Err(breach)),
+    };
+    tell(Check::Results, runs::check_results(&subjects));
+    tell(Check::Calls, runs::check_calls(&subjects));
+    let probe = probe::check(&mut executor, &mut another, calls);
+    tell(Check::Timing, timing::check(another, &subjects[0].block, calls));
+    tell(Check::Probe, probe);
 }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{Executor, LocalError, Meter, RunState};
 use lattice_protocol::{Block, Digest};
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 const LONGEST_UNIT: Duration = Duration::from_millis(1);
@@ -28,10 +29,20 @@ const TIMED_RUNS: usize = 3;
 /// In the search for the dearest unit.
 const PARTS: u64 = 64;
 
+/// A block that a lane has run.
+#[derive(Serialize, Deserialize)]
+pub struct Sample {
+    block: Block,
+    name: String,
+    is_test: bool,
+    /// `None` stands for an invalid block.
+    lanes_result: Option<Digest>,
+}
+
 /// A block, and what became of its runs.
 pub struct Subject {
     pub block: Block,
-    name: &'static str,
+    name: String,
     /// How each was found. `None` stands for an invalid block.
     results: Vec<(&'static str, Option<Digest>)>,
     lengths: Lengths,
@@ -185,32 +196,25 @@ fn dear_unit<E: Executor>(
     Ok(None)
 }
 
-impl Subject {
+impl Sample {
     /// There is at least one, and the given block comes first.
-    pub fn all<E: Executor>(
-        executor: &mut E,
-        lane: &mut impl Meter,
-        given: Option<Block>,
-        calls: &Calls,
-    ) -> Result<Vec<Self>, Breach> {
+    pub fn all(lane: &mut impl Meter, given: Option<Block>) -> Result<Vec<Self>, Breach> {
         let test = lane.test_block();
         let made_up = given.or(test).is_none().then(|| lane::made_up_block(lane)).transpose()?;
         let blocks =
             [("the given block", given), ("the test block", test), ("a made-up block", made_up)];
-        let run = |(name, block)| {
-            let lanes = ("on a lane, which has another executor", lane::result(lane, &block)?);
-            let claim = (Some(block) == test).then_some(("by its own claim", Some(block.result)));
-            let mut subject = Self::run(name, executor, block, calls)?;
-            subject.results.extend([lanes].into_iter().chain(claim));
-            Ok(subject)
+        let run = |(name, block): (&str, _)| {
+            let lanes_result = lane::result(lane, &block)?;
+            Ok(Self { block, name: name.into(), is_test: Some(block) == test, lanes_result })
         };
         blocks.into_iter().filter_map(|(name, block)| Some((name, block?))).map(run).collect()
     }
+}
 
-    fn run<E: Executor>(
-        name: &'static str,
+impl Subject {
+    pub fn run<E: Executor>(
+        Sample { block, name, is_test, lanes_result }: Sample,
         executor: &mut E,
-        block: Block,
         calls: &Calls,
     ) -> Result<Self, Breach> {
         let begin = |executor: &mut E| Trial::begin(executor, &block, calls);
@@ -239,6 +243,8 @@ impl Subject {
                 trial.finish(executor, COARSELY, units)?.0,
             ));
         }
+        results.push(("on a lane, which has another executor", lanes_result));
+        results.extend(is_test.then_some(("by its own claim", Some(block.result))));
         let mut lengths = timed.into_iter().reduce(Lengths::least).expect("some runs are timed");
         dear_unit(executor, &block, units, calls)?.inspect(|&time| lengths.note("advance", time));
         Ok(Self { block, name, results, lengths })

@@ -2,6 +2,7 @@
 //! crash or hang cannot hurt the node. The [`Stopwatch`](crate::Stopwatch) goes with it, so a slice
 //! costs one round trip, and none of that counts as the block's time.
 
+mod once;
 mod process;
 mod serve;
 mod starter;
@@ -10,6 +11,8 @@ mod suspects;
 mod wear;
 mod wire;
 
+pub use once::{answer_once, ask_once};
+pub use process::Death;
 pub use serve::serve;
 
 use crate::{LaneFigures, LocalError, Loss, Meter, Slice, child::START_LIMIT};
@@ -48,6 +51,11 @@ pub enum Cause {
     Abort,
     #[error("hung")]
     Hang,
+    /// It tried what a confined process may not do.
+    #[error("broke its confinement")]
+    Trespass,
+    #[error("cannot be confined")]
+    Unconfinable,
 }
 
 /// The block that a worker was running when it ended.

@@ -4,10 +4,17 @@ use super::{
     Cause,
     wire::{Answer, Reply, Request},
 };
-use crate::{child::Child, procfs, socket::PacketSocket};
+use crate::{
+    child::Child,
+    confinement::{LastWords, Said, UPGRADE_STEP, pass_on_no_files},
+    procfs,
+    socket::PacketSocket,
+};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
+use serde::de::DeserializeOwned;
 use std::{
     io::{self, ErrorKind},
+    os::unix::process::ExitStatusExt,
     process::Command,
     time::Duration,
 };
@@ -28,6 +35,7 @@ impl From<Duration> for CallTime {
     }
 }
 
+/// How a worker ended.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the executor {cause}: {detail}")]
 pub struct Death {
@@ -39,13 +47,23 @@ pub struct Death {
 
 impl Death {
     /// A hang outside a run's own calls may be the executor's doing, so it gets a crash's second try.
-    pub fn during(self, request: &Request) -> Self {
+    pub(super) fn during(self, request: &Request) -> Self {
         let detail = match (self.cause, request) {
             (Cause::Hang, Request::Settle) => "its threads worked on and on".into(),
             (Cause::Hang, Request::Probe) => format!("in a probe, {}", self.detail),
             _ => return self,
         };
         Self { cause: Cause::Abort, detail, ..self }
+    }
+}
+
+impl From<LastWords> for Death {
+    fn from(words: LastWords) -> Self {
+        let (cause, detail) = match words {
+            LastWords::Unconfinable(detail) => (Cause::Unconfinable, detail),
+            LastWords::Forbidden(detail) => (Cause::Trespass, detail),
+        };
+        Self { cause, has_computed: false, detail }
     }
 }
 
@@ -59,7 +77,8 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(command: Command) -> io::Result<Self> {
+    pub fn start(mut command: Command) -> io::Result<Self> {
+        pass_on_no_files(&mut command);
         let (child, line) = Child::start(command)?;
         set_socket_timeout(&line.0, Timeout::Recv, Some(LOOK))?;
         Ok(Self { child, line, cpu_ns: 0, spent: CallTime::default() })
@@ -70,21 +89,31 @@ impl Process {
         self.await_reply(limits)
     }
 
+    /// `None` after a [`LOOK`] without a packet.
+    pub fn receive<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Death> {
+        loop {
+            match self.line.receive::<Said<T>>() {
+                Ok(said) => return Ok(Some(said?)),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                Err(_) => return Err(self.autopsy()),
+            }
+        }
+    }
+
     pub fn await_reply(&mut self, limits: CallTime) -> Result<Reply, Death> {
         let mut first_look = None;
         self.spent = CallTime::default();
         loop {
-            match self.line.receive::<Answer>() {
-                Ok((Reply::Panicked(detail), _)) => {
+            match self.receive::<Answer>()? {
+                Some((Reply::Panicked(detail), _)) => {
                     return Err(Death { cause: Cause::Panic, has_computed: false, detail });
                 }
-                Ok((reply, cpu_ns)) => {
+                Some((reply, cpu_ns)) => {
                     self.cpu_ns = cpu_ns;
                     return Ok(reply);
                 }
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(_) => return Err(self.autopsy()),
+                None => {}
             }
             let (pid, spent) = (self.child.id, &mut self.spent);
             let is_runnable = procfs::runnable_threads(pid).is_ok_and(|threads| threads > 0);
@@ -111,7 +140,18 @@ impl Process {
     }
 
     pub fn autopsy(&mut self) -> Death {
-        let detail = format!("its worker ended with {}", self.child.end());
+        let status = self.child.reap();
+        // If it has left a request unread, an error comes before its last packet.
+        if let Some(words) = (0..2).find_map(|_| self.line.receive::<Said<()>>().ok()?.err()) {
+            return words.into();
+        }
+        // The C library blocks all signals as it starts a process, so the trap can say nothing.
+        if status.as_ref().is_ok_and(|status| status.signal() == Some(libc::SIGSYS)) {
+            let act = "it made a system call that is forbidden here, as to start a process";
+            return LastWords::Forbidden(format!("{act}. {UPGRADE_STEP}")).into();
+        }
+        let status = status.map_or_else(|lack| lack, |status| status.to_string());
+        let detail = format!("its worker ended with {status}");
         Death { cause: Cause::Abort, has_computed: false, detail }
     }
 }

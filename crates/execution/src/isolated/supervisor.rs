@@ -1,14 +1,16 @@
 //! Keeps a lane supplied with a worker, and decides which block is to blame for what goes wrong there.
 
 use super::{
-    Crash, RunLost,
+    Cause, Crash, Fatal, RunLost,
     process::{CallTime, Death, Process},
     starter::Starter,
     suspects::Suspects,
     wear::Wear,
     wire::{Reply, Request, RunId},
 };
-use crate::{Fault, LaneFigures, LocalError, Loss, Slice, child::START_LIMIT};
+use crate::{
+    Fault, LaneFigures, LocalError, Loss, Slice, child::START_LIMIT, confinement::UPGRADE_STEP,
+};
 use lattice_protocol::{Block, BlockRef};
 use std::{
     collections::BTreeSet,
@@ -40,6 +42,15 @@ pub struct Ticket {
 
 fn blamed(ticket: Option<Ticket>) -> Option<BlockRef> {
     ticket.filter(|it| !it.is_test).map(|it| it.block)
+}
+
+/// A trespass is most likely the fault of an executor that was not written to be confined, and that on
+/// all validators. So the block gets an ordinary error, and waits as it would for its data.
+fn error_for(fatal: Fatal) -> LocalError {
+    match fatal {
+        Fatal(Cause::Trespass) => format!("{fatal}. {UPGRADE_STEP}").into(),
+        _ => fatal.into(),
+    }
 }
 
 struct Worker {
@@ -164,7 +175,7 @@ impl Supervisor {
         self.runs_begun += 1;
         self.leave_for(ticket);
         if let Some(fatal) = self.suspects().finding_on(ticket.block) {
-            return Err(fatal.into());
+            return Err(error_for(fatal));
         }
         let keeps_calls_short = self.suspects().has_hung(ticket.block);
         self.ask(&Request::Begin { run, block: *block, keeps_calls_short }, Some(ticket))?;
@@ -254,6 +265,11 @@ impl Supervisor {
                     .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));
                 error.into()
             }
+            Ok(Reply::Outdated) => {
+                tracing::info!("a path that the executor names is new; restarting its worker");
+                self.dismiss(None);
+                return Err(RunLost.into());
+            }
             Ok(reply) => {
                 let CallTime { computing, asleep } = worker.process.spent;
                 let untimed = if is_timed { asleep } else { asleep + computing };
@@ -300,7 +316,7 @@ impl Supervisor {
             self.suspects().note_death(block, death, was_alone, has_long_calls, since)
         {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
-            return fatal.into();
+            return error_for(fatal);
         }
         tracing::warn!(shard, slot, detail, "the executor {cause}; trying once more");
         RunLost.into()

@@ -45,7 +45,7 @@ impl Suspects {
         let was_new = worker_since >= *record.first_death.get_or_insert_with(Instant::now);
         let is_to_blame = match cause {
             Cause::Hang => !(has_computed && had_long_calls),
-            Cause::Panic | Cause::Abort => {
+            Cause::Panic | Cause::Abort | Cause::Trespass | Cause::Unconfinable => {
                 record.deaths >= if was_alone && was_new { 2 } else { MOST_DEATHS }
             }
         };

@@ -38,6 +38,8 @@ pub enum Reply {
     Settled {
         time_us: u64,
     },
+    /// In place of a run's start: the executor names a path that this worker cannot read.
+    Outdated,
     /// The executor's own [`LocalError`](crate::LocalError).
     Failed(String),
     Panicked(String),
