@@ -12,12 +12,12 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 from checker import formats
 from checker.formats import Json
-from lab.nodes import FIRST_PORT, BrokenError, Nodes, eventually
+from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, Nodes, eventually
 
 RESTORED, WITNESS = range(3), 3
 ALL = range(4)
@@ -122,32 +122,42 @@ def lock_letter(finality: Json, view: int) -> bytes:
     return b"".join([*numbers, *(varint(len(it)) + it for it in fields), bytes(2)])
 
 
-def show_from(network: Network, host: int, content: bytes) -> None:
-    """Writes to validator 0 from a loopback address that no log names, and sends back its token."""
+def stranger(host: int) -> socket.socket:
+    """At a loopback address that no log names."""
+    line = socket.socket(type=socket.SOCK_DGRAM)
+    line.bind((f"127.255.{host // 250}.{host % 250 + 1}", FIRST_PORT))
+    line.settimeout(PATIENCE_S)
+    return line
 
-    def sealed_with(token: bytes) -> bytes:
-        letter = b"\xff\xff" + bytes(18) + token[:2] + content
-        seal = formats.sha256(b"\0\5" + network.network + token + letter)
-        return b"\xff\xff" + seal[:8] + letter
 
-    with socket.socket(type=socket.SOCK_DGRAM) as line, suppress(TimeoutError):
-        line.bind((f"127.255.{host // 250}.{host % 250 + 1}", 0))
-        line.connect((network.host, FIRST_PORT))
-        line.settimeout(2)
-        line.send(sealed_with(bytes(10)))
-        line.send(sealed_with(line.recv(2048)[20:30]))
+def sealed(network: Network, token: bytes, content: bytes) -> bytes:
+    letter = b"\xff\xff" + bytes(18) + token[:2] + content
+    return b"\xff\xff" + formats.sha256(b"\0\5" + network.network + token + letter)[:8] + letter
 
 
 def flood(network: Network) -> None:
-    """The witness has no key, and writes once, among forgers that use up the strangers' checks."""
+    """The witness has no key, and writes once, after forgers have used up the strangers' checks."""
     finality = network.serve_a_verdict_and_go_back(network.old)["proof"]["finality"]
     view = finality["header"]["view"]
+    contents = [lock_letter(finality, view + 1)] * FORGERS + [lock_letter(finality, view)]
+    nodes = [(network.host, FIRST_PORT + validator) for validator in RESTORED]
     network.start_with(network.new, RESTORED)
-    network.await_hold(12)
-    letters = [lock_letter(finality, view + 1)] * FORGERS
-    letters.insert(FORGERS - 100, lock_letter(finality, view))
-    with ThreadPoolExecutor(32) as hosts:
-        list(hosts.map(lambda it: show_from(network, *it), enumerate(letters)))
+    network.await_hold(30)
+    letters: list[list[bytes]] = []
+    for host, content in enumerate(contents):
+        with stranger(host) as line:
+            for node in nodes:
+                line.sendto(sealed(network, bytes(10), content), node)
+            tokens = {node: asked[20:30] for asked, node in (line.recvfrom(2048) for _ in nodes)}
+        letters.append([sealed(network, tokens[node], content) for node in nodes])
+    network.await_hold(10)
+    for host, own in enumerate(letters):
+        with stranger(host) as line:
+            for node, letter in zip(nodes, own, strict=True):
+                line.sendto(letter, node)
+        # No faster than the nodes' buffers take them.
+        if host % 50 == 25:
+            time.sleep(0.05)
     network.demand_that_they_stop()
 
 
