@@ -24,6 +24,7 @@ const OFFERED_FOR: Duration = Duration::from_secs(10);
 /// Several times what the most validators and shards take.
 const MOST_BYTES: u64 = 8 << 20;
 const MOST_OBSTACLES_SHOWN: usize = 8;
+const KEYS_UNKNOWN: &str = "its keys cannot be looked up until the data folder is repaired";
 
 pub struct Watcher {
     path: PathBuf,
@@ -80,13 +81,17 @@ impl Watcher {
         let name = files::name(&self.path);
         let roster = self.read(committee)?;
         let producers = &committee.genesis().producers;
-        let gap = Gap::between((ledger, producers), roster, |key| holding(&succession, key));
+        let gap = Gap::between(
+            (ledger, producers),
+            roster,
+            |key| holding(&succession, key),
+            |it| is_unused(committee, it),
+        );
         let gap = gap.with_context(|| name.clone())?;
         let changes = gap.changes_to_come();
         self.denial.take_if(|_| changes == 0);
-        let height = settled.finality.as_ref().map_or(0, |it| it.header.height);
         let obstacles = gap.unfit.iter().chain(&self.denial).cloned();
-        let obstacles = obstacles.chain(clerk::hindrances(&gap, ledger, height));
+        let obstacles = obstacles.chain(clerk::hindrance(&gap, ledger));
         let obstacles = obstacles.take(MOST_OBSTACLES_SHOWN).collect();
         let state = match clerk::contrary_motion(&gap, ledger) {
             Some(motion) => RosterState::Opposed { motion },
@@ -96,9 +101,10 @@ impl Watcher {
         let Some(finality) = settled.finality.as_ref().filter(|_| is_ready) else {
             return Ok((state, Vec::new()));
         };
-        let approvals = clerk.approvals(&gap, ledger, finality.header.height);
+        let approvals = clerk.approvals(&gap, ledger);
+        let part = clerk.slate_part(&gap, ledger, finality.header.height);
         let proposal = clerk.proposal(&gap, ledger, finality.header.height);
-        if approvals.is_empty() && proposal.is_none() {
+        if approvals.is_empty() && proposal.is_none() && part.is_none() {
             return Ok((state, Vec::new()));
         }
         let Some((validator, secret)) = self.keys.seated(committee)? else {
@@ -108,7 +114,11 @@ impl Watcher {
         let approve = |motion| {
             Petition::Approval(secret.sign(committee.id(), Approval { validator, motion }))
         };
-        Ok((state, proposal.into_iter().chain(approvals.into_iter().map(approve)).collect()))
+        let part = part.map(|part| Petition::Slate(secret.sign(committee.id(), part)));
+        Ok((
+            state,
+            proposal.into_iter().chain(part).chain(approvals.into_iter().map(approve)).collect(),
+        ))
     }
 
     fn read(&mut self, committee: &Committee) -> anyhow::Result<&Roster> {
@@ -137,12 +147,19 @@ fn parse(text: &str, committee: &Committee) -> anyhow::Result<Roster> {
     roster.check(committee.id(), is_seated).map(|()| roster)
 }
 
+/// The log would refuse a slate with such a key, and so one operator could stop an election.
+fn is_unused(committee: &Committee, identity: &Identity) -> anyhow::Result<bool> {
+    let uses = identity.key_digests().map(|key| committee.use_of(&key));
+    ensure!(!uses.contains(&KeyUse::Unknown), KEYS_UNKNOWN);
+    Ok(uses.iter().all(|it| *it == KeyUse::Never))
+}
+
 fn holding(succession: &StoredSuccession, key: &HexBytes<32>) -> anyhow::Result<Holding> {
     let committee = succession.current();
     let seat = match committee.use_of(&Digest::of(&[&key.0])) {
         KeyUse::Seat(seat) => seat,
         KeyUse::Never => return Ok(Holding::Never),
-        KeyUse::Unknown => bail!("its keys cannot be looked up until the data folder is repaired"),
+        KeyUse::Unknown => bail!(KEYS_UNKNOWN),
     };
     let Some(member) = committee.member(seat) else { return Ok(Holding::Ended) };
     if gap::has_key(&member.identity, key) {

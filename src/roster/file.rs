@@ -37,7 +37,7 @@ pub struct Elected {
 
 /// Its number counts the operator's changes of stake from 0. So it is made once, however long it stays
 /// in the file.
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Payment {
     pub number: u32,

@@ -5,8 +5,8 @@
 
 use super::file::{Elected, Payment, Roster};
 use anyhow::ensure;
-use lattice_ledger::Ledger;
-use lattice_protocol::{Change, HexBytes, Identity, StakeChange, ValidatorId};
+use lattice_ledger::{Ledger, with_fitting_rules};
+use lattice_protocol::{Change, Election, HexBytes, Identity, StakeChange, ValidatorId};
 use std::collections::BTreeMap;
 
 /// What a signing key or a link key has been to the network.
@@ -23,13 +23,14 @@ pub enum Holding {
 pub struct Gap {
     pub shards: Vec<Change>,
     pub stakes: Vec<Change>,
-    /// A newcomer takes a leaver's seat if there is one, so the leaver stays until it has arrived.
-    pub seatings: Vec<Change>,
-    pub vacatings: Vec<Change>,
+    /// Names the slate, unless that is empty and no other election has to be called off.
+    pub election: Option<Change>,
+    /// All changes to the seats, with the rules that they require. Newcomers take leavers' seats first.
+    pub slate: Vec<Change>,
     /// Payments to newcomers whose seats have passed, which must wait for the handover.
     later_payments: usize,
-    /// Why each of the elected who can have no seat cannot. A leaver stays for each, as for one who
-    /// has yet to arrive. So an old file does not put out those who have succeeded its operators.
+    /// Why each entry that is refused is. A leaver stays for each, in a place that would have been a
+    /// faulty one's. So an old file does not put out those who have succeeded its operators.
     pub unfit: Vec<String>,
 }
 
@@ -59,6 +60,7 @@ impl Gap {
         (ledger, present): (&Ledger, &[HexBytes<32>]),
         roster: &Roster,
         holding_of: impl Fn(&HexBytes<32>) -> anyhow::Result<Holding>,
+        is_unused: impl Fn(&Identity) -> anyhow::Result<bool>,
     ) -> anyhow::Result<Self> {
         let (mut stayers, mut newcomers) = (BTreeMap::new(), BTreeMap::new());
         let (mut unfit, mut entries) =
@@ -82,20 +84,17 @@ impl Gap {
                 _ => coming_of(key)?,
             };
             match (holding, &elected.flaw) {
-                (Holding::Seat(seat), _) if !stayers.contains_key(&seat) => {
-                    stayers.insert(seat, &elected.stake_changes[..]);
-                }
-                // Anyone can copy public keys and an address, so nothing shows which is the operator's.
-                (Holding::Seat(seat), flaw) => {
-                    stayers.insert(seat, &[]);
-                    let flaw = flaw.as_deref().unwrap_or("old keys are listed beside new ones");
-                    unfit.push(format!(
-                        "validators[{at}]: {flaw}; the stake of seat {seat} will not change while it \
-                         is listed twice"
-                    ));
+                (Holding::Seat(seat), _) => {
+                    let (first, payments) = stayers.entry(seat).or_insert((at, &elected.stake_changes[..]));
+                    if *first != at {
+                        unfit.push(refuse_copy(seat, (*first, payments), (at, elected)));
+                    }
                 }
                 (_, Some(flaw)) => unfit.push(format!("validators[{at}]: {flaw}")),
-                (Holding::Never, None) => _ = newcomers.insert(key.0, elected),
+                (Holding::Never, None) if is_unused(&elected.identity)? => _ = newcomers.insert(key.0, elected),
+                (Holding::Never, None) => unfit.push(format!(
+                    "one of the keys of validators[{at}] is, or once was, a validator's: that operator needs new keys"
+                )),
                 (Holding::Ended, None) => unfit.push(format!(
                     "the keys of validators[{at}] have lost their seat, and cannot serve again: the \
                      file is out of date, or that operator needs new keys"
@@ -119,29 +118,60 @@ impl Gap {
         // Until a newcomer is seated, the count of payments is that of the seat's last operator.
         let (unseated, seated): (Vec<_>, Vec<_>) =
             stayers.iter().partition(|&(&seat, _)| is_being_given(ledger, seat));
-        let payments = seated.into_iter().map(|(&seat, &listed)| due_payment(ledger, seat, listed));
+        let payments =
+            seated.into_iter().map(|(&seat, &(_, listed))| due_payment(ledger, seat, listed));
+        let mut slate = Vec::from_iter(newcomers.into_values().map(seat));
+        slate.extend(leavers.skip(unfit.len()).map(|validator| Change::VacateSeat { validator }));
+        let mut slate = with_fitting_rules(&ledger.coming_rules(), slate);
+        if !slate.is_empty()
+            && let Err(misfit) = ledger.check_slate(&slate)
+        {
+            unfit.push(format!("the elected set is refused: {misfit}"));
+            slate.clear();
+        }
+        let is_needed = !slate.is_empty() || ledger.election().is_some();
         Ok(Self {
             shards: shard_changes((ledger, present), roster)?,
             stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
-            seatings: newcomers.into_values().map(seat).collect(),
-            vacatings: leavers
-                .skip(unfit.len())
-                .map(|validator| Change::VacateSeat { validator })
-                .collect(),
-            later_payments: unseated.iter().map(|(_, it)| it.len()).sum(),
+            election: is_needed.then(|| Election::of(&slate).into()),
+            slate,
+            later_payments: unseated.iter().map(|(_, (_, listed))| listed.len()).sum(),
             unfit,
         })
     }
 
     pub fn changes_to_come(&self) -> usize {
-        self.groups().map(<[_]>::len).into_iter().sum::<usize>()
-            + self.later_payments
-            + self.unfit.len()
+        let seats = self.slate.iter().filter_map(Change::validator).count();
+        self.shards.len() + self.stakes.len() + seats + self.later_payments + self.unfit.len()
     }
 
-    pub fn groups(&self) -> [&[Change]; 4] {
-        [&self.shards, &self.stakes, &self.seatings, &self.vacatings]
+    pub fn groups(&self) -> [&[Change]; 3] {
+        [self.election.as_slice(), &self.shards, &self.stakes]
     }
+}
+
+/// Anyone can copy public keys and an address, so nothing shows which entry is the operator's. To
+/// refuse the whole file would let one copier stop every election.
+fn refuse_copy(
+    seat: ValidatorId,
+    (first, payments): (usize, &mut &[Payment]),
+    (at, copy): (usize, &Elected),
+) -> String {
+    let refused = match *payments == copy.stake_changes {
+        true => "one of them is refused",
+        false => {
+            *payments = &[];
+            "the stake_changes of both are refused"
+        }
+    };
+    let flaw =
+        copy.flaw.as_ref().map(|it| format!(" (validators[{at}]: {it})")).unwrap_or_default();
+    format!(
+        "validators[{}] and validators[{}] have the same keys, old or new, of seat {seat}, so {refused}: \
+         delete the entry that is not its operator's{flaw}",
+        first.min(at),
+        first.max(at)
+    )
 }
 
 fn due_payment(

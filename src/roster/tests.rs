@@ -1,12 +1,12 @@
 use super::{
-    clerk::{Clerk, contrary_motion, hindrances},
+    clerk::{Clerk, contrary_motion, hindrance},
     file::{Elected, Payment, Roster},
     gap::{Gap, Holding},
 };
-use lattice_ledger::{Chance, Ledger, with_fitting_rules};
+use lattice_ledger::{Chance, Ledger};
 use lattice_protocol::{
-    Approval, Change, Custody, Digest, Entry, Expiry, Hello, HexBytes, INITIAL_STAKE, Identity,
-    Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
+    Approval, Change, Custody, Digest, Election, Entry, Expiry, Hello, HexBytes, INITIAL_STAKE,
+    Identity, Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,7 +69,7 @@ impl Network {
     fn gap(&self, roster: &Roster) -> anyhow::Result<Gap> {
         let holding =
             |key: &HexBytes<32>| Ok(*self.holdings.get(&key.0).unwrap_or(&Holding::Never));
-        Gap::between((&self.ledger, &self.producers), roster, holding)
+        Gap::between((&self.ledger, &self.producers), roster, holding, |_| Ok(true))
     }
 
     fn seated(&self) -> impl Iterator<Item = ([u8; 32], ValidatorId)> {
@@ -117,16 +117,15 @@ impl Network {
                 proposals.extend(clerk.proposal(&gap, &self.ledger, self.height));
                 let approve = |motion| Petition::Approval(signed(Approval { validator, motion }));
                 others.extend(
-                    clerk
-                        .approvals(&gap, &self.ledger, self.height)
-                        .into_iter()
-                        .map(approve)
-                        .enumerate(),
+                    clerk.approvals(&gap, &self.ledger).into_iter().map(approve).enumerate(),
                 );
+                let part = clerk.slate_part(&gap, &self.ledger, self.height);
+                others.extend(part.map(|part| (0, Petition::Slate(signed(part)))));
                 let custody = (0, Petition::Custody(signed(Custody { validator })));
                 others.extend(self.ledger.is_novice(validator).then_some(custody));
             }
-            let arrivals = self.ledger.awaited_operators().map(|it| it.0);
+            let arrivals =
+                self.ledger.candidates().filter_map(|it| self.ledger.call_to(&it.0.signing_key));
             let arrivals = arrivals.filter(|it| !self.absent.contains(&it.signing_key.0));
             others.extend(arrivals.map(|it| (0, Petition::Arrival(signed(it)))));
             others.sort_by_key(|it| it.0);
@@ -148,18 +147,16 @@ impl Network {
 fn a_network_grows_shrinks_and_turns_over_by_its_roster() {
     let mut network = Network::new(4);
     for roster in [roster(0..10), roster(3..8), roster(10..16), roster(14..18)] {
-        network.follow(&roster, 900);
-        assert_eq!(network.keys(), keys(&roster));
+        assert_eq!(network.sets_towards(&roster, 400), [keys(&roster)]);
         assert_eq!(network.ledger.open_motions().count(), 0);
     }
 }
 
 #[test]
-fn a_large_election_takes_few_more_petitions_than_its_motions_need() {
+fn a_large_election_takes_few_more_petitions_than_it_needs() {
     let (mut network, roster) = (Network::new(120), roster(20..180));
-    network.follow(&roster, 450);
-    assert_eq!(network.keys(), keys(&roster));
-    let fewest = 60_usize.div_ceil(14) * 80 + 2 * 60;
+    assert_eq!(network.sets_towards(&roster, 192), [keys(&roster)]);
+    let fewest = 80 + 60_usize.div_ceil(16) + 2 * 60;
     assert!(network.petitions < 2 * fewest, "{} against {fewest}", network.petitions);
 }
 
@@ -167,14 +164,10 @@ fn a_large_election_takes_few_more_petitions_than_its_motions_need() {
 fn absent_authors_and_newcomers_hold_up_no_other_and_cause_no_endless_motions() {
     let (mut network, wanted) = (Network::new(60), roster(0..76));
     network.absent = keys(&roster((0..19).chain([70])));
-    network.follow(&wanted, 900);
-    assert_eq!(network.keys(), keys(&roster((0..70).chain(71..76))));
+    assert_eq!(network.sets_towards(&wanted, 400), [keys(&wanted)]);
     let petitions = network.petitions;
     network.follow(&wanted, 300);
-    assert_eq!((network.petitions, network.gap(&wanted).unwrap().seatings.len()), (petitions, 1));
-
-    network.follow(&roster((0..70).chain(71..76)), 5);
-    assert_eq!(network.ledger.open_motions().count(), 0);
+    assert_eq!((network.petitions, network.ledger.open_motions().count()), (petitions, 0));
 }
 
 #[test]
@@ -196,7 +189,7 @@ fn shards_follow_and_each_payment_is_made_once() {
 fn no_roster_is_matched_while_a_newcomers_payment_is_to_come() {
     let (mut network, mut roster) = (Network::new(4), roster(0..5));
     roster.validators[4].stake_changes = vec![Payment { number: 0, amount: 9 }];
-    network.follow(&roster, 20);
+    network.follow(&roster, 63);
     assert_eq!((network.ledger.seats().count(), network.ledger.coming_seats().count()), (4, 5));
     assert_eq!(network.gap(&roster).unwrap().changes_to_come(), 1);
     network.follow(&roster, 200);
@@ -213,43 +206,42 @@ fn only_a_motion_that_matches_in_every_part_is_approved() {
         address: address.into(),
     };
     let (right, rules) = (seat(9, &identity, &address), Network::new(10).ledger.coming_rules());
-    for (changes, approvals) in [
-        (vec![right.clone()], 1),
-        (vec![seat(8, &identity, &address)], 0),
-        (vec![seat(9, &identity, "elsewhere:1")], 0),
-        (vec![seat(9, &elected(21).identity, &address)], 0),
-        (vec![Change::VacateSeat { validator: 9 }], 0),
-        (vec![right.clone(), Change::Rules(Rules { floor_us: 10_000, ..rules })], 0),
-        (vec![right, StakeChange { validator: 1, revision: 0, amount: 5 }.into()], 0),
+    let election = |slate: &[Change]| Change::from(Election::of(slate));
+    let payment = Change::from(StakeChange { validator: 1, revision: 0, amount: 5 });
+    for (change, approvals) in [
+        (election(std::slice::from_ref(&right)), 1),
+        (election(&[seat(8, &identity, &address)]), 0),
+        (election(&[seat(9, &identity, "elsewhere:1")]), 0),
+        (election(&[seat(9, &elected(21).identity, &address)]), 0),
+        (election(&[Change::VacateSeat { validator: 9 }]), 0),
+        (election(&[right.clone(), Change::Rules(Rules { floor_us: 10_000, ..rules })]), 0),
+        (election(&[]), 0),
+        (right, 0),
+        (payment, 0),
     ] {
-        for (minutes, approvals) in [(Some(10), approvals), (Some(11), 0), (None, 0)] {
+        for (minutes, approvals) in [(10, approvals), (11, 0)] {
             let mut network = Network::new(10);
-            let expiry = minutes.map(|it| Expiry { time_us: it * 60_000_000 }.into());
-            network.propose(1, changes.iter().cloned().chain(expiry).collect());
+            network
+                .propose(1, vec![change.clone(), Expiry { time_us: minutes * 60_000_000 }.into()]);
             let gap = network.gap(&wanted).unwrap();
             assert_eq!(
-                Clerk::new(0).approvals(&gap, &network.ledger, network.height).len(),
+                Clerk::new(0).approvals(&gap, &network.ledger).len(),
                 approvals,
-                "{changes:?}"
+                "{change:?}"
             );
         }
     }
 }
 
 #[test]
-fn a_motion_of_an_earlier_election_is_named_and_lapses_without_its_author() {
+fn an_earlier_election_is_named_and_called_off_without_its_author() {
     let (mut network, later) = (Network::new(7), roster(0..7));
-    network.absent = keys(&roster([7]));
     network.follow(&roster((0..6).chain([7])), 10);
-    let stale = network.ledger.open_motions().next().unwrap().clone();
-    network.absent.extend(keys(&roster([stale.motion.validator])));
-    network.follow(&later, 10);
-    assert_eq!(contrary_motion(&network.gap(&later).unwrap(), &network.ledger), Some(stale.id));
-
-    network.follow(&later, 1200);
+    let stale = network.ledger.election().unwrap().0.clone();
     network.absent = keys(&roster([stale.motion.validator]));
-    network.follow(&later, 200);
-    assert_eq!(network.keys(), keys(&later));
+    assert_eq!(contrary_motion(&network.gap(&later).unwrap(), &network.ledger), Some(stale.id));
+    assert!(network.sets_towards(&later, 400).is_empty());
+    assert_eq!(network.ledger.open_motions().count(), 0);
 }
 
 #[test]
@@ -269,28 +261,25 @@ fn motions_by_hand_hold_up_no_roster_and_stay_open() {
     assert_eq!(open(&network), by_hand);
 
     // A roster's withdrawal drops its own motion, and not the operator's.
-    network.absent = keys(&roster(4..8));
-    network.follow(&roster([0, 1, 2, 4, 5, 6, 7]), 200);
+    network.absent = keys(&roster([2, 4]));
+    network.follow(&roster([0, 1, 2, 4, 5]), 400);
     assert!(open(&network).len() > by_hand.len());
     network.follow(&wanted, 20);
     assert_eq!(open(&network), by_hand);
 }
 
 #[test]
-fn more_absent_newcomers_than_authors_hold_up_nothing_else_and_are_named() {
-    for present in 4..12 {
-        let (mut network, mut wanted) = (Network::new(4), roster(0..12));
-        network.absent = keys(&roster((4..12).filter(|&it| it != present)));
-        network.follow(&wanted, 20);
-        wanted.validators[1].stake_changes = vec![Payment { number: 0, amount: 500 }];
-        network.follow(&wanted, 300);
-        assert_eq!(network.ledger.validator(1).stake, INITIAL_STAKE + 500, "beside {present}");
-        network.follow(&wanted, 900);
-        assert_eq!(network.keys(), keys(&roster((0..4).chain([present]))));
-        let named =
-            hindrances(&network.gap(&wanted).unwrap(), &network.ledger, network.height + 64);
-        assert!(named.iter().any(|it| it.contains("answers at host")), "{named:?}");
-    }
+fn an_elected_set_without_a_quorum_is_not_seated_holds_up_nothing_else_and_is_named() {
+    let (mut network, mut wanted) = (Network::new(4), roster(0..12));
+    network.absent = keys(&roster(7..12));
+    network.follow(&wanted, 20);
+    wanted.validators[1].stake_changes = vec![Payment { number: 0, amount: 500 }];
+    assert!(network.sets_towards(&wanted, 1600).is_empty());
+    assert_eq!(network.ledger.validator(1).stake, INITIAL_STAKE + 500);
+    let named = hindrance(&network.gap(&wanted).unwrap(), &network.ledger).unwrap();
+    assert!((4..12).all(|it| named.contains(&format!("host{it}:")) == (it >= 7)), "{named}");
+    network.absent = keys(&roster(8..12));
+    assert_eq!(network.sets_towards(&wanted, 128), [keys(&wanted)]);
 }
 
 #[test]
@@ -326,8 +315,25 @@ fn a_garbled_signing_key_costs_a_sitting_operator_no_seat() {
         let has_it = |&seat: &u16| elected(seat).identity.each_key().contains(&&key.0[..]);
         Ok((0..6).find(has_it).map_or(Holding::Never, Holding::Seat))
     };
-    let gap = Gap::between((&network.ledger, &network.producers), &wanted, holding).unwrap();
-    assert_eq!(gap.vacatings, [lattice_protocol::Change::VacateSeat { validator: 1 }]);
+    let gap = Gap::between((&network.ledger, &network.producers), &wanted, holding, |_| Ok(true))
+        .unwrap();
+    assert_eq!(gap.slate, [Change::VacateSeat { validator: 1 }]);
+}
+
+#[test]
+fn a_newcomer_with_a_used_key_stays_out_of_the_slate() {
+    let (network, wanted) = (Network::new(4), roster(2..6));
+    let holding = |key: &HexBytes<32>| Ok(*network.holdings.get(&key.0).unwrap_or(&Holding::Never));
+    let is_unused = |it: &Identity| Ok(*it != elected(4).identity);
+    let gap =
+        Gap::between((&network.ledger, &network.producers), &wanted, holding, is_unused).unwrap();
+    let Elected { identity, address, .. } = elected(5);
+    assert_eq!(gap.slate, [Change::Seat { validator: 0, identity, address }]);
+    assert!(
+        matches!(&gap.unfit[..], [named] if named.contains("validators[2]")),
+        "{:?}",
+        gap.unfit
+    );
 }
 
 #[test]
@@ -364,56 +370,44 @@ impl Network {
         sets.dedup();
         sets.split_off(1)
     }
-
-    /// As a liar would, ahead of the clerks.
-    fn propose_part(&mut self, author: ValidatorId, change: Change) {
-        let part = with_fitting_rules(&self.ledger.coming_rules(), vec![change]);
-        let expiry = Expiry { time_us: self.ledger.now_us() + 600_000_000 };
-        self.propose(author, [part, vec![expiry.into()]].concat());
-    }
 }
 
+/// With a part of an election, liars could seat their newcomers and keep their leavers.
 #[test]
-fn a_liar_cannot_split_an_election_that_fits_one_motion() {
-    for wanted in [roster(3..13), roster(0..13), roster(3..10)] {
+fn liars_cannot_split_an_election() {
+    for wanted in [roster(3..13), roster(0..13), roster(3..10), roster(8..28)] {
         let mut network = Network::new(10);
-        let first = network.gap(&wanted).unwrap().groups().concat().remove(0);
-        network.propose_part(9, first);
-        network.absent = keys(&roster([9]));
+        let first = network.gap(&wanted).unwrap().slate.remove(0);
+        let expiry = Change::from(Expiry { time_us: 600_000_000 });
+        network.propose(9, vec![Election::of(std::slice::from_ref(&first)).into(), expiry.clone()]);
+        network.propose(8, vec![first, expiry]);
+        network.absent = keys(&roster([8, 9]));
         assert_eq!(network.sets_towards(&wanted, 400), [keys(&wanted)]);
     }
 }
 
-/// The first election sends operator 1 away, and the second wants it to stay. So no shorter life of
-/// approvals would keep the two from adding up.
+/// Two of six may lie before, and two after. No set between has under a third of liars whoever they are.
 #[test]
-fn a_change_that_passes_after_the_next_election_leaves_the_set_that_it_would_have_in_time() {
-    let (first, second) = (roster([0].into_iter().chain(2..11)), roster((1..10).chain([11])));
-    for is_late in [false, true] {
+fn half_of_the_operators_are_replaced_with_no_set_between() {
+    assert_eq!(Network::new(6).sets_towards(&roster(3..9), 600), [keys(&roster(3..9))]);
+}
+
+/// The second roster comes at every moment of the first election, whose newcomer is late or not.
+#[test]
+fn two_elections_in_a_row_never_add_up() {
+    let (first, second) = (roster((0..9).chain([10])), roster((1..9).chain([11, 12])));
+    for (heights, is_late) in (0..70).flat_map(|it| [(it, false), (it, true)]) {
         let mut network = Network::new(10);
-        network.propose_part(9, network.gap(&first).unwrap().seatings.remove(0));
-        network.absent = keys(&roster([9].into_iter().chain(is_late.then_some(10))));
-        network.follow(&first, 64);
-        network.follow(&second, 200);
-        network.absent = keys(&roster([9]));
-        network.follow(&second, 400);
-        assert_eq!(network.keys(), keys(&roster(2..12)));
-    }
-}
-
-/// Two of six lie before, and two after. No way between has under a third of liars whoever they are.
-#[test]
-#[should_panic(expected = "a set on the way has too many liars")]
-fn known_issue_an_election_of_several_steps_keeps_its_liars_to_a_third() {
-    let (leavers, newcomers) = (keys(&roster(0..3)), keys(&roster(6..9)));
-    for set in Network::new(6).sets_towards(&roster(3..9), 600) {
-        let liars = [&leavers, &newcomers].map(|it| set.intersection(it).count().min(2));
-        assert!(liars[0] + liars[1] <= set.len() / 3, "a set on the way has too many liars");
+        network.absent = keys(&roster(is_late.then_some(10)));
+        network.follow(&first, heights);
+        network.absent.clear();
+        let sets = network.sets_towards(&second, 256);
+        assert!(sets == [keys(&second)] || sets == [keys(&first), keys(&second)], "{heights}");
     }
 }
 
 #[test]
-fn a_seat_that_is_listed_twice_is_paid_nothing_and_holds_up_no_other() {
+fn the_payments_of_a_seat_that_is_listed_twice_are_refused_and_hold_up_no_other() {
     let pay = |amount| vec![Payment { number: 0, amount }];
     // Operator 9's keys stand for those that seat 3 has retired.
     for (copied, address) in [(3, "a:7600"), (3, "z:7600"), (3, "host3:7600"), (9, "a:7600")] {
@@ -428,19 +422,12 @@ fn a_seat_that_is_listed_twice_is_paid_nothing_and_holds_up_no_other() {
             wanted.check(&Digest::default(), |it| *it != elected(9).identity).unwrap();
             let Gap { stakes, unfit, .. } = network.gap(&wanted).unwrap();
             assert_eq!(stakes, [StakeChange { validator: 1, revision: 0, amount: 7 }.into()]);
-            assert!(matches!(&unfit[..], [named] if named.contains("seat 3")), "{unfit:?}");
-        }
-    }
-}
-
-#[test]
-fn motions_for_half_of_an_election_do_not_hold_up_the_whole() {
-    for wanted in [roster(0..5), roster(0..9), roster(2..9)] {
-        for authors in 1..=7 {
-            let mut network = Network::new(7);
-            let half = network.gap(&wanted).unwrap().groups().concat().remove(0);
-            (0..authors).for_each(|author| network.propose_part(author, half.clone()));
-            assert_eq!(network.sets_towards(&wanted, 400), [keys(&wanted)], "{authors} authors");
+            let both = format!("validators[{}] and validators[4]", at.min(3));
+            let says = [&both, "of seat 3", "the stake_changes of both are refused", "delete"];
+            assert!(
+                matches!(&unfit[..], [it] if says.iter().all(|part| it.contains(part))),
+                "{unfit:?}"
+            );
         }
     }
 }
@@ -464,30 +451,15 @@ fn is_a_founder(identity: &Identity) -> bool {
     (0..4).any(|operator| elected(operator).identity == *identity)
 }
 
+/// It does not matter then which of them is the copy.
 #[test]
-fn a_newcomer_with_anothers_address_is_named_and_keeps_only_one_leaver_in() {
-    let (mut network, mut wanted) = (Network::new(4), roster([9, 2, 3, 4]));
-    wanted.validators[0].address = "HOST3:7600".into();
-    wanted.check(&Digest::default(), is_a_founder).unwrap();
-    network.absent = keys(&roster([9]));
-    network.follow(&wanted, 400);
-    assert!(network.keys().len() == 4 && network.keys().is_superset(&keys(&roster(2..5))));
-    let named = hindrances(&network.gap(&wanted).unwrap(), &network.ledger, network.height);
-    assert!(named.iter().eq(["no `lattice node --join` answers at HOST3:7600"]), "{named:?}");
-}
-
-/// Either entry may be the copy, and the file is the same. To pay the wrong one would take a stake.
-#[test]
-#[should_panic(expected = "the deposit waits")]
-fn known_issue_a_copied_entry_delays_no_payment() {
+fn a_payment_that_both_entries_of_a_seat_list_is_made() {
     let (network, mut wanted) = (Network::new(4), roster([0, 1, 2, 3, 3]));
-    for (at, amount) in [(3, 500), (4, -900)] {
-        wanted.validators[at].stake_changes = vec![Payment { number: 0, amount }];
+    for entry in &mut wanted.validators[3..] {
+        entry.stake_changes = vec![Payment { number: 0, amount: 500 }];
     }
     wanted.check(&Digest::default(), is_a_founder).unwrap();
-    let beside_the_copy = network.gap(&wanted).unwrap().stakes;
-    wanted.validators.pop();
-    let due = network.gap(&wanted).unwrap().stakes;
-    assert_eq!(due, [StakeChange { validator: 3, revision: 0, amount: 500 }.into()]);
-    assert_eq!(beside_the_copy, due, "the deposit waits");
+    let Gap { stakes, unfit, .. } = network.gap(&wanted).unwrap();
+    assert_eq!(stakes, [StakeChange { validator: 3, revision: 0, amount: 500 }.into()]);
+    assert!(matches!(&unfit[..], [it] if it.contains("one of them is refused")), "{unfit:?}");
 }

@@ -37,3 +37,31 @@ fn an_election_takes_effect_with_no_command_and_a_bad_file_changes_nothing() {
     }
     folder.says("verify last.json", 0, "shard 0, slot 3: accept");
 }
+
+#[test]
+fn an_election_replaces_every_validator_at_one_handover_and_the_losers_can_be_killed() {
+    let mut steps = shell_blocks_under("docs/resizing.md", "Elections");
+    let election = steps
+        .pop()
+        .unwrap()
+        .replace("elect alice bob carol erin frank", "elect erin frank gina hank");
+    let more_newcomers = r#"
+        mkdir gina hank
+        lattice keygen gina/gina --address 127.0.0.1:7606
+        lattice keygen hank/hank --address 127.0.0.1:7607
+        (cd gina && exec $join --key gina.key --listen 127.0.0.1:7606 --api 127.0.0.1:7706 2> log) &
+        (cd hank && exec $join --key hank.key --listen 127.0.0.1:7607 --api 127.0.0.1:7707 2> log) &
+        # They must fetch a snapshot, and the verdict before it.
+        until lattice verify --stakes; do sleep 1; done
+        founders=$(jobs -rp | head -4)
+        (until grep -q recovered erin/log; do sleep 0.01; done; kill -9 $founders) &"#;
+    let afterwards = r#"
+        lattice verify 0/1 --node 127.0.0.1:7705
+        lattice submit --key producer/shard0.key --slot 2 --node 127.0.0.1:7704
+        lattice status --node 127.0.0.1:7704"#;
+    steps.extend([more_newcomers.into(), election, afterwards.into()]);
+    let printed = follow_the_manual(&Folder::new(), &steps.join("\n"));
+    for expected in ["shard 0, slot 1: accept", "shard 0, slot 2: accept", "era 1, 0 pending"] {
+        assert!(printed.contains(expected), "no {expected:?} in: {printed}");
+    }
+}

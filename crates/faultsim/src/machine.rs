@@ -269,6 +269,10 @@ impl Machine {
         self.successor.is_some()
     }
 
+    pub fn successors_drive(&self) -> Option<&Drive> {
+        self.successor.as_ref().map(|(drive, _)| drive)
+    }
+
     pub fn is_successor_seated(&self) -> bool {
         matches!(self.successor, Some((_, None)))
     }

@@ -8,9 +8,12 @@ use crate::{
 };
 use lattice_ledger::with_fitting_rules;
 use lattice_node::Handle;
-use lattice_protocol::{Approval, Change, Petition, Rules, StakeChange, ValidatorId};
+use lattice_protocol::{
+    Approval, Change, Election, Expiry, Petition, Rules, SlatePart, StakeChange, ValidatorId,
+};
 
 const RETRY_AFTER: Millis = 1500;
+const ELECTION_OPEN_FOR_US: u64 = 600_000_000;
 
 struct Wish {
     from: Millis,
@@ -39,7 +42,7 @@ fn resizing(keys: &Keys, course: &Course, step: usize) -> Vec<Change> {
 
 fn changes_for(keys: &Keys, course: &Course, reform: Reform) -> Vec<Change> {
     let change = match reform {
-        Reform::Resize(step) => return resizing(keys, course, step),
+        Reform::Resize(step) | Reform::Elect(step) => return resizing(keys, course, step),
         Reform::Rotate(validator, nth) => {
             Change::Keys { validator, identity: keys.spare(validator, nth).identity() }
         }
@@ -104,22 +107,33 @@ impl Operators {
         let (mut petitions, key) = (Vec::new(), |seat| keys.holder(succession.current(), seat));
         let seats = succession.current().seats();
         let mut reforms = self.wishes.iter().map(|wish| wish.reform);
-        let next_step = reforms.find(|reform| matches!(reform, Reform::Resize(_)));
+        let next_step =
+            reforms.find(|reform| matches!(reform, Reform::Resize(_) | Reform::Elect(_)));
         let is_due = |wish: &&Wish| match wish.reform {
             _ if now < wish.from => false,
             Reform::Rotate(own, _) | Reform::Move(own) => {
                 seats.contains(own) && !keys.is_newcomers(succession.current(), own)
             }
-            Reform::Resize(_) => Some(wish.reform) == next_step,
+            Reform::Resize(_) | Reform::Elect(_) => Some(wish.reform) == next_step,
             _ => true,
         };
-        for Wish { author, changes, .. } in self.wishes.iter().filter(is_due) {
+        for Wish { author, changes, reform, .. } in self.wishes.iter().filter(is_due) {
             let validator =
                 if seats.contains(*author) { *author } else { seats.at_rank((*author).into()) };
-            let Some(open) =
-                ledger.open_motions().find(|it| it.motion.changes.starts_with(changes))
+            let fitted = || with_fitting_rules(&ledger.coming_rules(), changes.clone());
+            let election = matches!(reform, Reform::Elect(_)).then(|| Election::of(&fitted()));
+            if let Some((_, slate)) = ledger.election().filter(|(it, _)| it.election() == election)
+            {
+                let part = SlatePart::first_of(validator, &fitted()[slate.logged().len()..]);
+                let part = Petition::Slate(key(validator).sign(keys.network(), part));
+                petitions.extend((!slate.is_whole()).then_some(part));
+                continue;
+            }
+            let start = election.map_or(changes.clone(), |it| vec![it.into()]);
+            let Some(open) = ledger.open_motions().find(|it| it.motion.changes.starts_with(&start))
             else {
-                let changes = with_fitting_rules(&ledger.coming_rules(), changes.clone());
+                let expiry = Expiry { time_us: ledger.now_us() + ELECTION_OPEN_FOR_US };
+                let changes = election.map_or_else(fitted, |it| vec![it.into(), expiry.into()]);
                 let spares = keys.keyring(validator);
                 let find = |new: &_| spares.into_iter().find(|it| it.signing_key() == *new);
                 let proposal =

@@ -227,6 +227,7 @@ impl<'a> World<'a> {
             }
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
+        self.await_election()?;
         self.await_first_handover()?;
         self.count_losses()?;
         let (verdicts, handovers) =
@@ -522,6 +523,7 @@ impl<'a> World<'a> {
                 self.kept_up.retain(|&kept| kept != machine || crash.down_for < FOR_GOOD);
             }
             self.follow_seats();
+            self.check_election()?;
             self.reach.check((self.plan, &self.keys), &seated, &self.set)?;
         }
         finality.map_or(Ok(()), |finality| self.check_signers(finality))

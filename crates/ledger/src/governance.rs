@@ -1,7 +1,10 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
 
+mod election;
 mod enactments;
 
+pub(crate) use election::CALL_HEIGHTS;
+use election::Slate;
 pub(crate) use enactments::Enactments;
 
 use crate::{
@@ -12,8 +15,8 @@ use crate::{
     vacating::RollCall,
 };
 use lattice_protocol::{
-    Approval, Arrival, Change, ChangeError, Digest, Motion, Petition, Proposal, Release, Rules,
-    SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
+    Approval, Arrival, Change, ChangeError, Digest, Election, Motion, Petition, Proposal, Release,
+    Rules, SNAPSHOT_HEIGHTS, Seats, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -96,6 +99,8 @@ pub enum Denial {
         "this seat has changed itself too often; it can again in {hours} hours, or sooner by another validator's motion"
     )]
     TooOften { hours: u64 },
+    #[error("a motion for an election holds that, its expiry and nothing else")]
+    ElectionNotAlone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,8 +116,10 @@ pub struct OpenMotion {
     pub approved_height: Option<u64>,
     /// The seats that it rescues, and whose holders have rotated their keys since it was logged.
     pub rotated: Signers,
-    /// It is approved, and its author has lost the seat. The next operator has no power over it.
+    /// It is approved, and it is an election or its author has lost the seat. No operator has power over it.
     pub is_orphan: bool,
+    /// If it is an approved election.
+    pub slate: Option<Slate>,
 }
 
 impl OpenMotion {
@@ -130,9 +137,9 @@ impl OpenMotion {
         self.approved_height.is_some()
     }
 
-    /// G12: the first handover that it may have, if it vacates seats and lacks no approval or arrival.
+    /// G12: the first handover that it may have, if it vacates seats or is an election, and lacks no approval or arrival.
     pub fn earliest_vacating(&self) -> Option<u64> {
-        let is_ready = self.motion.vacates() && self.awaited().next().is_none();
+        let is_ready = passes_last(&self.motion) && self.awaited().next().is_none();
         self.approved_height.filter(|_| is_ready).map(|height| after_notice(&self.motion, height))
     }
 
@@ -198,16 +205,22 @@ pub(crate) struct Governance {
     /// G6: a handover that retires keys is next, or has been put off. Those keys may not bind
     /// themselves on blocks that were logged from this log time on.
     pub leavers_refused_from_us: Option<u64>,
-    /// The motions that vacate seats and passed in the last height, as they were before that.
+    /// The motions that passed after a roll call, in the last height, as they were before that.
     pub vacating: Vec<OpenMotion>,
 }
 
 /// The rules and the seats that are in force.
 type Present<'a> = (&'a Rules, &'a Seats);
 
+/// G12, G14: whether it passes only after a roll call, in the height before its handover.
+fn passes_last(motion: &Motion) -> bool {
+    motion.vacates() || Election::named_by(&motion.changes).is_some()
+}
+
 /// G4
 fn after_notice(motion: &Motion, now: u64) -> u64 {
-    let has_keys = motion.new_identities().next().is_some();
+    let has_keys =
+        motion.new_identities().next().is_some() || Election::named_by(&motion.changes).is_some();
     let notice = if has_keys { KEY_NOTICE_HEIGHTS } else { NOTICE_HEIGHTS };
     (now + notice).next_multiple_of(SNAPSHOT_HEIGHTS)
 }
@@ -219,7 +232,7 @@ fn check_size(motion: &Motion, coming: &(Rules, Seats)) -> Result<(), Denial> {
     sizing::check(&motion.changes, coming)?;
     let after = rules.after(&motion.changes);
     let (most, validators) = (after.faulty(), after.validators);
-    (seats_given(motion).count() <= most)
+    (seats_given(&motion.changes).count() <= most)
         .then_some(())
         .ok_or(Denial::TooManyNewcomers { most, validators })
 }
@@ -228,8 +241,8 @@ fn seats_vacated(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
     motion.changes.iter().filter_map(Change::vacated)
 }
 
-fn seats_given(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
-    motion.changes.iter().filter(|change| change.gives_a_seat()).filter_map(Change::validator)
+fn seats_given(changes: &[Change]) -> impl Iterator<Item = ValidatorId> {
+    changes.iter().filter(|change| change.gives_a_seat()).filter_map(Change::validator)
 }
 
 fn seats_staked(motion: &Motion) -> impl Iterator<Item = ValidatorId> {
@@ -246,10 +259,14 @@ fn novices_after<'a>(novices: &Signers, motions: impl IntoIterator<Item = &'a Mo
     novices.into_iter().collect()
 }
 
-/// The first seat to which `motion` gives a key that `other` gives too.
-fn shared_key(motion: &Motion, other: &Motion) -> Option<ValidatorId> {
+/// The first seat to which `changes` give a key that `other` gives too.
+fn shared_key(changes: &[Change], other: &Motion) -> Option<ValidatorId> {
     let is_shared = |new| other.new_identities().any(|(_, theirs)| theirs.shares_a_key_with(new));
-    motion.new_identities().find(|(_, new)| is_shared(new)).map(|(seat, _)| seat)
+    changes
+        .iter()
+        .filter_map(Change::new_identity)
+        .find(|(_, new)| is_shared(new))
+        .map(|(seat, _)| seat)
 }
 
 fn without(seats: &Signers, validator: ValidatorId) -> Signers {
@@ -279,7 +296,11 @@ impl Governance {
             }
             Petition::Custody(signed) => Ok(self.novices.contains(signed.message.validator)),
             Petition::Approval(signed) => self.wants_approval(&signed.message, rules),
+            Petition::Arrival(signed) if self.is_answer(&signed.message) => {
+                Ok(self.wants_answer(&signed.message))
+            }
             Petition::Arrival(signed) => self.wants_arrival(&signed.message, rules),
+            Petition::Slate(signed) => self.wants_part(&signed.message),
         }
     }
 
@@ -311,9 +332,17 @@ impl Governance {
         if motion.changes.is_empty() && self.replaced_by(motion).is_none() {
             return Err(Denial::NothingToReplace);
         }
-        // An open motion reserves no key, since anyone can copy a public key into one.
-        let taken = self.scheduled.iter().find_map(|passed| shared_key(motion, &passed.motion));
-        taken.map_or(Ok(true), |seat| Err(Denial::KeyInMotion(seat)))
+        let is_alone = matches!(&motion.changes[..], [_, last] if last.expiry().is_some());
+        if Election::named_by(&motion.changes).is_some() && !is_alone {
+            return Err(Denial::ElectionNotAlone);
+        }
+        self.check_keys_are_free(&motion.changes).map(|()| true)
+    }
+
+    /// An open motion reserves no key, since anyone can copy a public key into one.
+    fn check_keys_are_free(&self, changes: &[Change]) -> Result<(), Denial> {
+        let taken = self.scheduled.iter().find_map(|passed| shared_key(changes, &passed.motion));
+        taken.map_or(Ok(()), |seat| Err(Denial::KeyInMotion(seat)))
     }
 
     fn open_of(&self, author: ValidatorId) -> impl Iterator<Item = Digest> {
@@ -355,8 +384,8 @@ impl Governance {
         if let Some(passed) = self.scheduled.iter().find(rekeys) {
             return Err(Denial::KeysAreChanging(passed.height));
         }
-        if let Some(id) = self.motion_vacating(validator) {
-            return Err(Denial::Leaving(id));
+        if let Some(open) = self.motions_vacating(validator).next() {
+            return Err(Denial::Leaving(open.id));
         }
         let spare_us = (OWN_MOTIONS_AT_ONCE - 1) * OWN_MOTION_EVERY_US;
         match self.authorship(validator).rested_us.saturating_sub(now_us + spare_us) {
@@ -368,7 +397,7 @@ impl Governance {
     /// G6, G12: whether a handover would have to wait for a further report by this seat's key, on a
     /// block that was logged then.
     pub fn is_leaving(&self, validator: ValidatorId, logged_us: u64) -> bool {
-        self.motion_vacating(validator).is_some()
+        self.motions_vacating(validator).any(|it| it.slate.as_ref().is_none_or(Slate::is_imminent))
             || (self.leavers_refused_from_us.is_some_and(|from_us| logged_us >= from_us)
                 && self.coming_changes().any(|it| it.retires_keys() == Some(validator)))
     }
@@ -378,13 +407,11 @@ impl Governance {
         self.leavers_refused_from_us == Some(0) || !self.vacating.is_empty()
     }
 
-    /// The id of an approved motion that vacates seats, and retires this one's keys.
-    fn motion_vacating(&self, validator: ValidatorId) -> Option<Digest> {
-        let mut approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
-        let retires_it = |change: &Change| change.retires_keys() == Some(validator);
-        approved
-            .find(|it| it.motion.vacates() && it.motion.changes.iter().any(retires_it))
-            .map(|it| it.id)
+    /// The approved motions that pass after a roll call, and retire this seat's keys.
+    fn motions_vacating(&self, validator: ValidatorId) -> impl Iterator<Item = &OpenMotion> {
+        let approved = self.open.values().chain(&self.vacating).filter(|it| it.is_approved());
+        let retires_it = move |change: &Change| change.retires_keys() == Some(validator);
+        approved.filter(move |it| passes_last(&it.motion) && it.changes().any(retires_it))
     }
 
     /// `None` if it has passed.
@@ -436,11 +463,11 @@ impl Governance {
     /// One that only replaces or vacates such seats never waits.
     pub fn novices_in_the_way(&self, motion: &Motion, rules: &Rules) -> Vec<ValidatorId> {
         let novices = novices_after(&self.novices, self.scheduled.iter().map(|it| &*it.motion));
-        let named = Signers::from_iter(seats_given(motion).chain(seats_vacated(motion)));
+        let named = Signers::from_iter(seats_given(&motion.changes).chain(seats_vacated(motion)));
         let others = Vec::from_iter(novices.iter().filter(|&seat| !named.contains(seat)));
         let room = self.coming_rules(rules).after(&motion.changes).faulty();
         let fits = named.iter().all(|seat| novices.contains(seat))
-            || others.len() + Signers::from_iter(seats_given(motion)).count() <= room;
+            || others.len() + Signers::from_iter(seats_given(&motion.changes)).count() <= room;
         if fits { Vec::new() } else { others }
     }
 
@@ -479,6 +506,10 @@ impl Governance {
                 let Approval { validator, motion } = signed.message;
                 self.advance(&motion, present, height, |open| open.approvals.insert(validator))
             }
+            Petition::Slate(signed) => self.take_part(&signed.message, present),
+            Petition::Arrival(signed) if self.is_answer(&signed.message) => {
+                self.take_answer(signed.message.validator)
+            }
             Petition::Arrival(signed) => {
                 let Arrival { validator, motion, .. } = signed.message;
                 self.advance(&motion, present, height, |open| open.arrived.insert(validator))
@@ -500,7 +531,11 @@ impl Governance {
             // Liars who joined a handover that waits could each put it off again.
             let waiting = self.scheduled.first().filter(|_| self.leavers_refused_from_us.is_some());
             let soonest = waiting.map_or(0, |first| first.height + SNAPSHOT_HEIGHTS);
-            return self.schedule(after_notice(&motion, height).max(soonest), motion, present);
+            return self.schedule(
+                after_notice(&motion, height).max(soonest),
+                (id, motion),
+                present,
+            );
         }
         self.open.retain(|_, open| Some(open.id) != replaced);
         if !motion.changes.is_empty() {
@@ -517,6 +552,7 @@ impl Governance {
                 approved_height: None,
                 rotated: <_>::default(),
                 is_orphan: false,
+                slate: None,
             };
             self.open.insert(open.place(), open);
         }
@@ -537,7 +573,12 @@ impl Governance {
         if open.approvals.count() >= present.0.quorum() {
             open.approved_height.get_or_insert(height);
         }
-        if open.is_approved() && open.awaited().next().is_none() && !open.motion.vacates() {
+        if open.is_approved() && open.election().is_some() && open.slate.is_none() {
+            self.elect(place, present);
+        } else if open.is_approved()
+            && open.awaited().next().is_none()
+            && !passes_last(&open.motion)
+        {
             let soonest = after_notice(&open.motion, height);
             self.pass(place, present, soonest);
         }
@@ -564,14 +605,14 @@ impl Governance {
 
     pub fn pass(&mut self, place: Place, present: Present, soonest: u64) {
         if let Some(open) = self.open.remove(&place) {
-            self.schedule(soonest, open.motion.clone(), present);
-            self.vacating.extend(open.motion.vacates().then_some(open));
+            self.schedule(soonest, (open.id, open.whole_motion()), present);
+            self.vacating.extend(passes_last(&open.motion).then_some(open));
         }
     }
 
-    /// G4. A motion that vacates seats is open again, since its roll call would be stale by then.
+    /// G4. A motion that passed after a roll call is open again, since that would be stale by then.
     pub fn put_off(&mut self, height: u64) {
-        self.scheduled.retain(|passed| !passed.motion.vacates());
+        self.scheduled.retain(|passed| !passes_last(&passed.motion));
         for seat in self.vacating.iter().flat_map(|open| seats_staked(&open.motion)) {
             self.stake_revisions.entry(seat).and_modify(|it| *it = it.wrapping_sub(1));
         }
@@ -587,14 +628,14 @@ impl Governance {
     }
 
     /// G4
-    fn schedule(&mut self, soonest: u64, motion: Arc<Motion>, present: Present) {
-        let last = self.scheduled.last().filter(|_| !motion.vacates());
+    fn schedule(&mut self, soonest: u64, (id, motion): (Digest, Arc<Motion>), present: Present) {
+        let last = self.scheduled.last().filter(|_| !passes_last(&motion));
         let height = soonest.max(last.map_or(0, |last| last.height));
         self.drop_outdated(&motion);
         seats_staked(&motion).for_each(|seat| revise(&mut self.stake_revisions, seat));
         let moves_limits = motion.changes.iter().any(Change::alters_rules);
         let place = self.scheduled.partition_point(|passed| passed.height <= height);
-        self.scheduled.insert(place, Scheduled { height, id: motion.id(), motion });
+        self.scheduled.insert(place, Scheduled { height, id, motion });
         if moves_limits {
             let coming = self.coming(present);
             self.open.retain(|_, open| check_size(&open.motion, &coming).is_ok());
@@ -609,7 +650,10 @@ impl Governance {
             if is_rescue && passed.own_keys().is_some() {
                 open.rotated.insert(passed.validator);
             }
-            shared_key(&open.motion, passed).is_none()
+            if open.election().is_some() {
+                return !Slate::is_outdated_by(open.slate.as_ref(), passed);
+            }
+            shared_key(&open.motion.changes, passed).is_none()
                 && (is_rescue || !altered.outdates(&open.motion))
         });
     }
@@ -655,7 +699,7 @@ impl Governance {
             let Motion { validator, serial, .. } = *passed.motion;
             self.enactments.entry(validator).or_default().note(serial, height);
         }
-        for validator in due.iter().flat_map(|passed| seats_given(&passed.motion)) {
+        for validator in due.iter().flat_map(|passed| seats_given(&passed.motion.changes)) {
             self.authors.entry(validator).or_default().rested_us = 0;
             revise(&mut self.stake_revisions, validator);
         }

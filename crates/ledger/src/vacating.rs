@@ -1,9 +1,12 @@
-//! When an approved motion that vacates seats passes (G12).
+//! When an approved motion that vacates seats, or an election, passes (G12, G14).
 //!
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
 
-use crate::{Ledger, OpenMotion, governance::NOTICE_HEIGHTS};
+use crate::{
+    Ledger, OpenMotion,
+    governance::{CALL_HEIGHTS, NOTICE_HEIGHTS},
+};
 use lattice_protocol::{Change, Hello, SNAPSHOT_HEIGHTS, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 /// So long before the handover, doubtful answers are asked for again. It spans two leaders' terms.
 const RECALL_HEIGHTS: u64 = 8;
 
-/// Why an approved motion cannot vacate its seats as things stand.
+/// Why an approved motion cannot pass as things stand.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Obstacle {
     #[error("other operators are about to leave")]
@@ -24,6 +27,14 @@ pub enum Obstacle {
     Absent(Vec<ValidatorId>),
     #[error("the leaver of seat {0} must first answer for its report on an open block")]
     Staked(ValidatorId),
+    #[error("the elected set is still being logged")]
+    Slate,
+    #[error("another change of the seats or of the release has passed, and comes first")]
+    OtherHandover,
+    #[error(
+        "the elected operators of seats {0:?} have yet to answer a call with the whole history"
+    )]
+    Elected(Vec<ValidatorId>),
 }
 
 /// Every validator is asked for a sign of life, since skip lists take too long to show the dead.
@@ -66,7 +77,9 @@ impl Ledger {
     pub(crate) fn advance_vacatings(&mut self, height: u64) {
         let handover = height.next_multiple_of(SNAPSHOT_HEIGHTS);
         let RollCall { since_us, missed, .. } = &self.governance.roll_call;
-        if height + NOTICE_HEIGHTS == handover {
+        if height + CALL_HEIGHTS == handover {
+            self.call_candidates(handover);
+        } else if height + NOTICE_HEIGHTS == handover {
             let call =
                 RollCall { since_us: Some(self.now_us), missed: missed.clone(), ..<_>::default() };
             let call = self.ready_to_vacate(handover).next().map(|_| call).unwrap_or_default();
@@ -76,6 +89,7 @@ impl Ledger {
         } else if height + 1 == handover && since_us.is_some() {
             let missed = self.seats.ids().filter(|&id| self.is_called(id)).collect();
             Arc::make_mut(&mut self.governance).roll_call = RollCall { missed, ..<_>::default() };
+            self.count_candidates();
             self.pass_vacatings(handover);
         }
     }
@@ -107,7 +121,7 @@ impl Ledger {
         for (_, place) in turns {
             // One that has just passed may have dropped it.
             let may_pass = self.governance.open.get(&place).is_some_and(|open| {
-                self.governance.may_overtake(&open.motion, handover)
+                self.governance.may_overtake(&open.whole_motion(), handover)
                     && self.obstacle(open).is_none()
             });
             if may_pass {
@@ -120,6 +134,9 @@ impl Ledger {
     /// `None` too if it vacates no seat, or lacks approvals or arrivals.
     pub fn obstacle(&self, open: &OpenMotion) -> Option<Obstacle> {
         open.earliest_vacating()?;
+        if let Some(slate) = &open.slate {
+            return self.obstacle_to_election(slate);
+        }
         let changes = || self.governance.coming_changes().chain(&open.motion.changes);
         if changes().filter_map(Change::unseats).count() > self.seats.faulty() {
             return Some(Obstacle::OtherLeavers);
@@ -133,12 +150,18 @@ impl Ledger {
         if let Some(leaver) = self.bound_leaver(open.motion.changes.iter()) {
             return Some(Obstacle::Staked(leaver));
         }
-        // A key that is about to lose its seat cannot answer for the next, which may have no node.
-        let new_keys =
-            Signers::from_iter(changes().filter_map(Change::new_identity).map(|(seat, _)| seat));
-        let is_missed =
-            |&id: &_| new_keys.contains(id) || self.governance.roll_call.missed.contains(id);
-        let missed = Vec::from_iter(staying.ids().filter(is_missed));
+        let absent = self.absent_at_handover(changes());
+        let missed = Vec::from_iter(staying.ids().filter(|&id| absent.contains(id)));
         (missed.len() > staying.faulty()).then_some(Obstacle::Absent(missed))
+    }
+
+    /// By the last roll call. A key that is about to lose its seat cannot answer for the next, which may
+    /// have no node.
+    pub(crate) fn absent_at_handover<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a Change>,
+    ) -> Signers {
+        let new_keys = changes.filter_map(Change::new_identity).map(|(seat, _)| seat);
+        new_keys.chain(self.governance.roll_call.missed.iter()).collect()
     }
 }

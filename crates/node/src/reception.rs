@@ -8,10 +8,21 @@
 //! among them, so the seat was not its own before, and it cannot have forgotten a vote. Its record
 //! says so first, since it may be down from then until the handover. If it runs on from those
 //! welcomes, it is as good as a node that has never been stopped (`docs/recovery.md`, rule S2).
+//!
+//! One that an election brings also fetches the history first. That is in [`candidate`].
 
-use crate::courier::Courier;
+mod candidate;
+mod keepers;
+mod study;
+
+pub use candidate::Candidate;
+pub use keepers::{Keepers, Reminder, stays_after};
+
+use crate::{Fetch, Fetched, courier::Courier};
+use keepers::Stored;
 use lattice_ledger::{Ledger, OpenMotion};
 use lattice_link::{MESSAGES_VERSION, Socket};
+use lattice_ordering::CertifiedBallot;
 use lattice_protocol::{
     Arrival, Change, Digest, HexBytes, Motion, Petition, Seats, Secret, Signed, ValidatorId,
 };
@@ -27,6 +38,8 @@ const MARK: [u8; 5] = {
 };
 /// Anyone can send them, and each may cost the check of a signature.
 pub const MOST_NOTES: usize = 32;
+/// All newcomers of an election may speak at once.
+pub const MOST_CANDIDATES_NOTES: usize = lattice_protocol::MAX_VALIDATORS as usize;
 /// Once it has been welcomed, a newcomer calls all validators in so many turns.
 const TURNS_FOR_ALL: usize = 32;
 
@@ -44,13 +57,44 @@ pub enum Note {
         nonce: Digest,
         arrival: Arrival,
         has_arrived: bool,
+        is_elected: bool,
     },
     Arrived(Signed<Arrival>),
+    Request(Request),
+    Answer {
+        from: ValidatorId,
+        nonce: Digest,
+        answer: Answer,
+    },
+    Stored(Signed<Stored>),
+}
+
+/// From an elected newcomer, for pieces of the history or else for the newest certificates.
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub key: HexBytes<32>,
+    pub nonce: Digest,
+    pub token: Digest,
+    pub fetch: Option<Fetch>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// "Ask again with this one."
+    Token(Digest),
+    /// The newest finalization and notarization.
+    Certificates(Box<[Option<CertifiedBallot>; 2]>),
+    Fetched(Fetched),
 }
 
 impl Note {
     pub fn read(datagram: &[u8]) -> Option<Self> {
         postcard::from_bytes(datagram.strip_prefix(&MARK)?).ok()
+    }
+
+    /// Whether it is about an election's history, and cannot wait until the node is ready.
+    pub fn is_a_candidates(&self) -> bool {
+        matches!(self, Self::Request(_) | Self::Stored(_))
     }
 
     /// The socket knows only the genesis file's addresses.
@@ -60,7 +104,7 @@ impl Note {
         }
     }
 
-    fn datagram(&self) -> Vec<u8> {
+    pub fn datagram(&self) -> Vec<u8> {
         postcard::to_extend(self, MARK.to_vec()).expect("a note is plain data")
     }
 
@@ -79,16 +123,24 @@ impl Note {
             Self::Call { key, nonce, .. } => {
                 // One motion may await a key that has already arrived for another.
                 let awaited = ledger.awaited_operators().find(|(it, _)| it.signing_key == key);
-                let (arrival, address) = awaited.or_else(|| arrival_in(ledger, key))?;
-                let has_arrived = awaited.is_none();
-                let welcome =
-                    Self::Welcome { from: me, era: courier.era(), nonce, arrival, has_arrived };
+                // An elected one arrives only when the ledger calls it, which it reads for itself.
+                let elected = ledger.candidates().find(|(it, _)| it.signing_key == key);
+                let (arrival, address) = awaited.or(elected).or_else(|| arrival_in(ledger, key))?;
+                let (has_arrived, is_elected) = (awaited.is_none(), elected.is_some());
+                let welcome = Self::Welcome {
+                    from: me,
+                    era: courier.era(),
+                    nonce,
+                    arrival,
+                    has_arrived,
+                    is_elected,
+                };
                 socket.send_to(arrival.validator, address, &welcome.datagram());
                 None
             }
             Self::Arrived(signed) => Some(Petition::Arrival(signed))
                 .filter(|arrival| ledger.wants_petition(arrival) == Ok(true)),
-            Self::Welcome { .. } => None,
+            Self::Welcome { .. } | Self::Request(_) | Self::Answer { .. } | Self::Stored(_) => None,
         }
     }
 }
@@ -117,6 +169,8 @@ pub struct Newcomer<'a> {
     awaited_in: Option<ValidatorId>,
     /// By the last welcome.
     has_arrived: bool,
+    /// By any.
+    is_elected: bool,
     /// The seat for which its files have been found fit, and its record has been begun.
     pub ready_for: Option<ValidatorId>,
 }
@@ -124,8 +178,18 @@ pub struct Newcomer<'a> {
 impl<'a> Newcomer<'a> {
     /// `seed` is secret, and new with each run.
     pub fn new(secret: &'a Secret, network: Digest, seed: Digest) -> Self {
-        let (calls_made, welcomes, awaited_in, has_arrived, ready_for) = <_>::default();
-        Self { secret, network, calls_made, seed, welcomes, awaited_in, has_arrived, ready_for }
+        let (calls_made, welcomes, awaited_in, has_arrived, is_elected, ready_for) = <_>::default();
+        Self {
+            secret,
+            network,
+            calls_made,
+            seed,
+            welcomes,
+            awaited_in,
+            has_arrived,
+            is_elected,
+            ready_for,
+        }
     }
 
     /// Keeps strangers from sending a welcome, and one validator from sending another's.
@@ -136,6 +200,11 @@ impl<'a> Newcomer<'a> {
     /// Once there is one, its key is known to have had no seat when it started.
     pub fn awaited_in(&self) -> Option<ValidatorId> {
         self.awaited_in
+    }
+
+    /// The seat that it is ready for, if that may be by an election.
+    pub fn elected_to(&self) -> Option<ValidatorId> {
+        self.ready_for.filter(|_| self.is_elected)
     }
 
     /// `seats` are those of `era`. The few of an earlier and smaller set could all be lying by now.
@@ -167,13 +236,15 @@ impl<'a> Newcomer<'a> {
         now: Instant,
         socket: &mut dyn Socket,
     ) {
-        if let Some(Note::Welcome { from, era, nonce, arrival, has_arrived }) = Note::read(datagram)
+        if let Some(Note::Welcome { from, era, nonce, arrival, has_arrived, is_elected }) =
+            Note::read(datagram)
             && nonce == self.nonce(from)
         {
             self.welcomes.insert(from, (era, arrival.validator));
             let latest = (courier.era(), courier.succession().current().seats());
             self.count_welcomes(latest, arrival.validator);
             self.has_arrived = has_arrived;
+            self.is_elected |= is_elected;
             if era > courier.era() {
                 courier.call(from, now, socket);
             } else if !has_arrived && self.ready_for == Some(arrival.validator) {

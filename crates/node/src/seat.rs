@@ -4,7 +4,7 @@ use crate::{
     Node, NodeError,
     courier::{Courier, Testimony},
     histories::certificates_in,
-    reception::Newcomer,
+    reception::{Candidate, Newcomer},
     record::Record,
     storage::{begin_record, record_in},
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
@@ -14,7 +14,8 @@ use lattice_protocol::{
     Committee, Digest, Finality, Handover, Identity, Secret, ValidatorId, era_of,
 };
 use lattice_store::{
-    Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError, StoredSuccession,
+    CANDIDATE, Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError,
+    StoredSuccession,
 };
 use std::{future::poll_fn, sync::Arc};
 use tokio::time::{Instant, timeout_at};
@@ -71,8 +72,8 @@ pub struct FoundSeat {
 }
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them for
-/// [`crate::start`]. Meanwhile it serves those that it has, and signs its arrival if a motion awaits
-/// it. It returns at once if the genesis or the stored handovers have the key. `seed` is random, and
+/// [`crate::start`]. Meanwhile it serves those that it has, signs its arrival if a motion awaits it,
+/// and fetches the history if it is elected. It returns at once if the genesis or the stored handovers have the key. `seed` is random, and
 /// new at every start.
 pub async fn find_seat(
     genesis: &Arc<Committee>,
@@ -112,7 +113,7 @@ pub async fn find_seat_beside_clients(
     let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));
     let mut next_call = Instant::now();
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
-    let mut shown = None;
+    let (mut shown, mut candidate) = (None, None);
     loop {
         while let Some((handovers, finality)) = shown_by_clients() {
             shown = finality.clone().or(shown);
@@ -122,6 +123,7 @@ pub async fn find_seat_beside_clients(
         if let Some(known) = courier.settled(now)?
             && let Some(me) = known.seat_of(&key)
         {
+            candidate.map_or(Ok(()), Candidate::finish)?;
             let is_new = newcomer.awaited_in().is_some();
             if is_new {
                 begin_record(signing, genesis.history(), me)?;
@@ -139,18 +141,24 @@ pub async fn find_seat_beside_clients(
                  If neither, check that they can reach this node at the motion's address"
             );
         }
+        let candidate =
+            candidate.get_or_insert_with(|| Candidate::new(secret, genesis, disk.clone(), seed));
         if now >= next_call {
             next_call = now + TICK;
             courier.call_the_silent(|_| true, true, now, socket);
             newcomer.call_next(&courier, socket);
+            candidate.tick(newcomer.elected_to(), &courier, now, socket)?;
         }
+        let due =
+            candidate.advance(&courier, now, socket)?.map_or(next_call, |it| it.min(next_call));
         let mut datagrams = Vec::new();
         let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
         let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
-        timeout_at(next_call, read).await.unwrap_or(Ok(()))?;
+        timeout_at(due, read).await.unwrap_or(Ok(()))?;
         for (datagram, source) in &datagrams {
             courier.receive((datagram, *source), Instant::now(), socket);
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
+            candidate.receive(datagram, &courier, Instant::now(), socket)?;
         }
     }
 }
@@ -178,7 +186,9 @@ fn recalled_seat(
 ) -> Option<ValidatorId> {
     match SigningStore::open(signing.clone(), genesis.history(), NO_SEAT) {
         Err(StoreError::OtherSigner { validator, .. }) => Some(validator),
-        _ => Some(Journaled::read(disk, genesis.id()).ok()??.validator),
+        _ => {
+            Some(Journaled::read(disk, genesis.id()).ok()??.validator).filter(|&it| it != CANDIDATE)
+        }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Changes to a network's seats, keys, addresses, shards, stakes and rules, and the motions that ask for them.
 
 use crate::{
-    Arrival, Digest, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT, MAX_SHARDS,
-    MAX_VALIDATORS, Payroll, Release, Rules, RulesError, Seats, StakeChange, Statement,
+    Arrival, Digest, Election, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT,
+    MAX_SHARDS, MAX_VALIDATORS, Payroll, Release, Rules, RulesError, Seats, StakeChange, Statement,
     ValidatorId, points,
 };
 use serde::{Deserialize, Serialize};
@@ -273,6 +273,7 @@ impl Change {
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
             _ if self.expiry().is_some() || *self == Payroll.into() => Ok(()),
             _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
+            _ if Election::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {
                 let stake = self.stake().ok_or(ChangeError::Extension)?;
                 let is_amount = (1..=MAX_AMOUNT).contains(&stake.amount.unsigned_abs());

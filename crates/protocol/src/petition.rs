@@ -1,8 +1,8 @@
 //! The signed statements by which motions are made, approved and carried out.
 
 use crate::{
-    Change, ChangeError, Digest, HexBytes, KeyProof, Motion, Rules, Secret, Signed, Statement,
-    ValidatorId,
+    Change, ChangeError, Digest, HexBytes, KeyProof, Motion, Rules, Secret, Signed, SlatePart,
+    Statement, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -87,7 +87,7 @@ impl Statement for Approval {
 pub struct Arrival {
     /// The seat that is to be its own.
     pub validator: ValidatorId,
-    /// The motion's id.
+    /// The motion's id, or that of an election's call.
     #[schema(value_type = String)]
     pub motion: Digest,
     /// Its signer, whom no committee knows yet.
@@ -129,6 +129,7 @@ pub enum Petition {
     Arrival(Signed<Arrival>),
     Custody(Signed<Custody>),
     Proposal(Box<Signed<Proposal>>),
+    Slate(Signed<SlatePart>),
 }
 
 impl From<Signed<Proposal>> for Petition {
@@ -146,6 +147,7 @@ impl Petition {
             Self::Arrival(signed) => signed.message.validator,
             Self::Custody(signed) => signed.message.validator,
             Self::Proposal(signed) => signed.message.motion.validator,
+            Self::Slate(signed) => signed.message.validator,
         }
     }
 
@@ -154,11 +156,14 @@ impl Petition {
         match self {
             Self::Motion(signed) => Some(&signed.message),
             Self::Proposal(signed) => Some(&signed.message.motion),
-            Self::Approval(_) | Self::Arrival(_) | Self::Custody(_) => None,
+            Self::Approval(_) | Self::Arrival(_) | Self::Custody(_) | Self::Slate(_) => None,
         }
     }
 
     pub fn changes(&self) -> &[Change] {
-        self.motion().map_or(&[], |motion| &motion.changes)
+        match self {
+            Self::Slate(signed) => &signed.message.changes,
+            _ => self.motion().map_or(&[], |motion| &motion.changes),
+        }
     }
 }

@@ -1,4 +1,4 @@
-use crate::{DataFile, FORMAT_VERSION, NO_SEAT};
+use crate::{CANDIDATE, DataFile, FORMAT_VERSION, NO_SEAT};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{
     io,
@@ -49,6 +49,7 @@ pub enum StoreError {
 /// A follower's folder is that of [`NO_SEAT`].
 fn other_owner(found: ValidatorId, expected: ValidatorId) -> String {
     match (found, expected) {
+        (CANDIDATE, _) => "an elected newcomer, and a follower needs a folder of its own".into(),
         (NO_SEAT, _) => "a follower, and a validator needs a folder of its own".into(),
         (_, NO_SEAT) => format!("validator {found}, and a follower needs a folder of its own"),
         _ => format!("validator {found}, but the key is validator {expected}'s"),

@@ -23,7 +23,7 @@ pub use handovers::{Known, StoredSuccession};
 pub use journal::{Journal, Journaled};
 pub use memory::MemoryDisk;
 pub use note::Note;
-pub use owner::Owner;
+pub use owner::{CANDIDATE, Owner};
 pub use signing::{
     FileId, Found, KeptHandovers, MemorySigningDisk, NO_SEAT, SIGNING_BLOCK, SigningDisk,
     SigningFile, SigningStore, forget_kept_handovers,

@@ -1,7 +1,11 @@
 //! Whose history a data folder holds. Its label says so, and so does its journal.
 
-use crate::{Disk, Journaled, StoreError};
+use crate::{Disk, Journaled, NO_SEAT, StoreError};
 use lattice_protocol::{Digest, HexBytes, ValidatorId};
+
+/// Stands for an elected newcomer, which fetches the history before its seat is certain. The first
+/// validator to open its folder gets that.
+pub const CANDIDATE: ValidatorId = NO_SEAT - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owner {
@@ -18,9 +22,10 @@ impl Owner {
     }
 
     pub(crate) fn must_be(self, found: Self) -> Result<(), StoreError> {
+        let takes_over = found.validator == CANDIDATE && self.validator != NO_SEAT;
         if found.network != self.network {
             Err(StoreError::OtherNetwork { found: found.network, expected: self.network })
-        } else if found.validator != self.validator {
+        } else if found.validator != self.validator && !takes_over {
             Err(StoreError::OtherValidator { found: found.validator, expected: self.validator })
         } else {
             Ok(())

@@ -147,7 +147,7 @@ fn is_by_a_former_key(history: &History, petition: &Petition) -> Result<bool, Er
         Petition::Motion(signed) => history.is_by_a_holder(validator, signed, ever),
         Petition::Approval(signed) => history.is_by_a_holder(validator, signed, ever),
         Petition::Proposal(signed) => history.is_by_a_holder(validator, signed, ever),
-        Petition::Arrival(_) | Petition::Custody(_) => Ok(false),
+        Petition::Arrival(_) | Petition::Custody(_) | Petition::Slate(_) => Ok(false),
     }
 }
 

@@ -3,8 +3,8 @@
 use super::{Hint, Outcome};
 use lattice_ledger::Ledger;
 use lattice_protocol::{
-    Change, Digest, Handover, HexBytes, Motion, Payroll, Release, Rules, StakeChange, Tenure,
-    ValidatorId,
+    Change, Digest, Election, Handover, HexBytes, Motion, Payroll, Release, Rules, StakeChange,
+    Tenure, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -33,7 +33,7 @@ pub enum Stage {
         /// They are not asked until enough of these other seats hold the whole history.
         #[serde(default)]
         novices: Vec<ValidatorId>,
-        /// If it vacates seats, and lacks no approval or arrival: the first height after which it can
+        /// If it vacates seats or is an election, and lacks no approval or arrival: the first height after which it can
         /// be in force. It passes only then, or at a later multiple of 64.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         vacates_after: Option<u64>,
@@ -43,7 +43,7 @@ pub enum Stage {
         /// The seats whose keys it would replace, and whose holders have rotated them since it was made.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         rotated: Vec<ValidatorId>,
-        /// Its author has lost the seat. The next operator can neither withdraw nor replace it.
+        /// It is an approved election, or its author has lost the seat. No one can withdraw or replace it.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         orphaned: bool,
     },
@@ -138,12 +138,20 @@ impl Holder {
     }
 }
 
+/// Without the slate that an election has gained since.
+fn as_signed(motion: &Motion) -> Motion {
+    let is_election = Election::named_by(&motion.changes).is_some();
+    let signed =
+        motion.changes.iter().filter(|it| !is_election || matches!(it, Change::Extension(_)));
+    Motion { changes: signed.cloned().collect(), ..*motion }
+}
+
 impl MotionEntry {
     /// In the order of [`MotionPage::motions`].
     pub fn all(ledger: &Ledger) -> impl Iterator<Item = Self> {
         let passed = ledger.scheduled().iter().map(|passed| Self {
             id: passed.id,
-            motion: Motion::clone(&passed.motion),
+            motion: as_signed(&passed.motion),
             stage: Stage::Passed { height: passed.height },
         });
         passed.chain(ledger.open_motions().map(|open| Self {
@@ -271,6 +279,9 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
         Change::RetireShard { shard } => format!("shard {shard} is retired, and its verdicts stay"),
         Change::Extension(_) if let Some(time_us) = change.expiry() => {
             format!("the motion must pass by second {} of log time", time_us / 1_000_000)
+        }
+        Change::Extension(_) if let Some(it) = Election::named_by(std::slice::from_ref(change)) => {
+            format!("the seats go to an elected set, by the changes with the digest {}", it.slate)
         }
         Change::Extension(_) if *change == Payroll.into() => {
             "these changes of stake are the roster's next payments".into()

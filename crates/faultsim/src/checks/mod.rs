@@ -3,6 +3,7 @@
 mod calm;
 mod conduct;
 mod durability;
+mod elections;
 mod eras;
 mod history;
 mod log_time;
@@ -15,6 +16,7 @@ mod verdicts;
 pub use calm::check_calm_waits;
 pub use conduct::Conduct;
 pub use durability::check_durable;
+pub use elections::Holdings;
 pub use eras::readable_handovers;
 pub use history::{History, Reader};
 pub use losses::Losses;

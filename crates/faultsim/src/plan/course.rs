@@ -11,6 +11,8 @@ use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use std::{collections::BTreeSet, ops::Range};
 
 pub const RESIZING_SEEDS: Range<u64> = 40_000_000..43_000_000;
+/// The same with elections, whose losers switch off as soon as the winners know.
+pub const ELECTION_SEEDS: Range<u64> = 45_000_000..48_000_000;
 /// These seeds take their other faults from each of the other ranges in turn.
 const BASES: [u64; 7] =
     [1_000_000, 6_000_000, 11_000_000, 16_000_000, 21_000_000, 31_000_000, 36_000_000];
@@ -64,6 +66,14 @@ impl Course {
         self.is_vacated_before(self.0.len(), seat)
     }
 
+    /// Any other set, for which no seat is vacated twice.
+    fn draw_election(&self, ids: u16, rng: &mut Rng) -> Set {
+        let (set, turnover) =
+            (self.0.last().expect("the genesis has one"), rng.random_range(0.3..1.0));
+        let may_change = |seat: &ValidatorId| !set.contains(seat) || !self.is_ever_vacated(*seat);
+        set ^ &Set::from_iter((0..ids).filter(may_change).filter(|_| rng.random_bool(turnover)))
+    }
+
     /// As large a step as the ledger allows, or a smaller one. No seat is vacated twice.
     fn draw_step(&self, ids: u16, grows: bool, rng: &mut Rng) -> Set {
         let set = self.0.last().expect("the genesis has one");
@@ -80,11 +90,13 @@ impl Course {
 
 impl Plan {
     pub(super) fn resizing(seed: u64) -> Self {
-        let nth = seed - RESIZING_SEEDS.start;
+        let elects = ELECTION_SEEDS.contains(&seed);
+        let nth = seed - if elects { ELECTION_SEEDS.start } else { RESIZING_SEEDS.start };
         let mut plan = Self::drawn(BASES[nth as usize % BASES.len()] + nth, Some(&SIZES));
         let rng = &mut Rng::seed_from_u64(seed);
         let is_disaster = plan.style == Style::Disaster;
-        let draw = |_| if is_disaster { plan.draw_growth(rng) } else { plan.draw_course(rng) };
+        let draw =
+            |_| if is_disaster { plan.draw_growth(rng) } else { plan.draw_course(elects, rng) };
         let mut courses = (0..TRIES).map(draw);
         let is_fit = |it: &Course| it.0.len() > 1 && it.0.iter().all(|set| plan.is_safe_in(set));
         let Some(course) = courses.find(is_fit) else { return plan };
@@ -93,14 +105,22 @@ impl Plan {
             true => plan.ask_around_the_backups(rng),
             false => plan.ask_among_the_faults(rng),
         }
+        for (_, reform) in plan.reforms.iter_mut().filter(|_| elects) {
+            if let Reform::Resize(step) = *reform {
+                *reform = Reform::Elect(step);
+            }
+        }
         plan.fitted_to_course()
     }
 
-    fn draw_course(&self, rng: &mut Rng) -> Course {
+    fn draw_course(&self, elects: bool, rng: &mut Rng) -> Course {
         let founders = rng.random_range(FEWEST as u16 - 1..=self.validators).max(FEWEST as u16);
         let mut course = Course::fixed(founders);
         for _ in 0..rng.random_range(1..=MOST_STEPS) {
-            let draw = |_| course.draw_step(self.validators, rng.random(), rng);
+            let draw = |_| match elects {
+                true => course.draw_election(self.validators, rng),
+                false => course.draw_step(self.validators, rng.random(), rng),
+            };
             // A liar's machine would go on lying for the seat's second operator.
             let is_back = |&seat: &ValidatorId| self.is_liar(seat) && course.is_ever_vacated(seat);
             let is_fit = |set: &Set| {

@@ -26,6 +26,8 @@ pub enum Reform {
     Stake(ValidatorId, i64),
     /// To this set of the course, once the step before has passed.
     Resize(usize),
+    /// The same by an election, which takes a step of any size.
+    Elect(usize),
 }
 
 impl Plan {
@@ -77,7 +79,7 @@ impl Plan {
     pub(crate) fn successions(&self) -> Vec<(Millis, ValidatorId)> {
         let seats = |reform| match reform {
             Reform::Reseat(seat) => vec![seat],
-            Reform::Resize(step) => {
+            Reform::Resize(step) | Reform::Elect(step) => {
                 let is_used = |&seat: &ValidatorId| self.course.is_vacated_before(step, seat);
                 self.course.added_in(step).filter(is_used).collect()
             }

@@ -24,6 +24,27 @@ fn seeds_that_resize_keep_every_promise() {
     }
 }
 
+fn elected(mut plan: Plan) -> Plan {
+    plan.reforms = (1..plan.course.0.len()).map(|step| (0, Reform::Elect(step))).collect();
+    plan
+}
+
+#[test]
+fn seeds_with_elections_keep_every_promise() {
+    for seed in 45_000_001..45_000_004 {
+        let summary = run(&Plan::new(seed)).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert!(summary.resizings > 0, "seed {seed}: {summary:?}");
+    }
+}
+
+#[test]
+fn two_elections_each_replace_every_operator_with_an_ambush_at_each_handover() {
+    let all = Vec::from_iter(0..13);
+    let plan = elected(through(&[&all[..4], &all[4..9], &all[9..]], 240_000, vec![]));
+    let summary = run(&Plan { style: Style::Chaos, ..plan }).unwrap();
+    assert_eq!((summary.seats, summary.departures), (4, 9), "{summary:?}");
+}
+
 #[test]
 fn four_grow_to_ten_and_shrink_to_five_with_an_ambush_at_each_handover() {
     let all = Vec::from_iter(0..10);

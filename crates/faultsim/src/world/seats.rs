@@ -5,15 +5,19 @@ use crate::{
     Millis,
     address::Site,
     ambush::ending_era,
+    checks::Holdings,
     machine::Machine,
-    plan::{Aftermath, Style, spare_in},
+    plan::{Aftermath, Style, quorum_in, spare_in},
     process::Process,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lattice_node::Wait;
+use lattice_protocol::{Change, Election, Handover};
 use rand::seq::IteratorRandom;
 
 const LOOKED_AT_EVERY: Millis = 500;
+/// Its notice and two calls, on slow heights.
+const ELECTION_TAKES: Millis = 240_000;
 
 impl World<'_> {
     pub(super) fn reform(&mut self) -> Result<()> {
@@ -74,6 +78,33 @@ impl World<'_> {
         self.set = set;
     }
 
+    /// Call it when an era has ended. What a machine that may forget has had by then is not known.
+    pub(super) fn check_election(&mut self) -> Result<()> {
+        let succession = &self.history.eras.succession;
+        let last = succession.handovers().last().expect("an era has ended");
+        if Election::named_by(&last.changes).is_none() {
+            return Ok(());
+        }
+        let mut keepers = 0;
+        for &seat in &self.set {
+            let machine = &self.machines[usize::from(seat)];
+            let is_successors = self.keys.is_newcomers(succession.current(), seat);
+            let drive =
+                machine.successors_drive().filter(|_| is_successors).unwrap_or(&machine.drive);
+            let held = Holdings::of(drive, self.keys.network(), &last.header);
+            keepers += usize::from(held.has_last_batch || machine.host.may_forget);
+            if held.has_every_verdict || machine.host.may_forget {
+                self.reach.has_fetched(seat);
+            }
+        }
+        ensure!(
+            keepers >= quorum_in(&self.set),
+            "reach: only {keepers} of the elected {:?} have the last batch",
+            self.set
+        );
+        Ok(())
+    }
+
     /// A hold can put a change off until all blocks have their verdicts, and the run must still try it.
     pub(super) fn await_first_handover(&mut self) -> Result<()> {
         let until = self.now + crate::checks::PROMISED;
@@ -84,6 +115,26 @@ impl World<'_> {
             }) {
                 break;
             }
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// The run must also see an election through that the faults have held up.
+    pub(super) fn await_election(&mut self) -> Result<()> {
+        let until = self.now + ELECTION_TAKES;
+        let is_pending = |it: &Process| {
+            let ledger = &it.handle.settled().ledger;
+            it.handle.is_ready()
+                && (ledger.election().is_some() || ledger.candidates().next().is_some())
+        };
+        while self.now < until
+            && self
+                .healed
+                .iter()
+                .filter_map(|&index| self.machines[index].serving())
+                .any(is_pending)
+        {
             self.step()?;
         }
         Ok(())
@@ -127,6 +178,7 @@ impl World<'_> {
 
     /// A leaver deletes its folder as soon as its node says that this is safe.
     fn depart_if_told(&mut self, index: usize) -> Result<()> {
+        let is_voted_out = self.is_voted_out(index);
         let machine = &mut self.machines[index];
         let has_left = machine.is_honest() && (machine.host.is_leaver || !machine.is_seated);
         let leaver = machine.serving().filter(|_| has_left && machine.is_steady());
@@ -135,8 +187,29 @@ impl World<'_> {
             machine.depart();
             self.summary.departures += 1;
             self.reach.check_departure(&self.set, self.readers[index].verdicts)?;
+        } else if is_voted_out && leaver.is_some() {
+            tracing::info!(ms = self.now, machine = index, "the loser of an election switches off");
+            machine.depart();
+            self.summary.departures += 1;
         }
         Ok(())
+    }
+
+    /// Whether an election has vacated its seat, and a machine that will not forget that knows it.
+    fn is_voted_out(&self, index: usize) -> bool {
+        let vacates = |change: &Change| change.vacated() == Some(self.plan.hosts[index].validator);
+        let is_lost = |it: &&Handover| {
+            Election::named_by(&it.changes).is_some() && it.changes.iter().any(vacates)
+        };
+        let Some(lost) = self.history.eras.succession.handovers().iter().find(is_lost) else {
+            return false;
+        };
+        let reliable =
+            self.healed.iter().map(|&it| &self.machines[it]).filter(|it| !it.host.may_forget);
+        self.plan.style != Style::Disaster
+            && reliable
+                .filter_map(Machine::serving)
+                .any(|it| it.handle.succession().current().era() > lost.era())
     }
 
     /// Once its own node shows that its new address is in force.

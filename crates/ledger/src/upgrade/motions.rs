@@ -35,7 +35,7 @@ pub(super) fn inherit(old: &old::Governance) -> Governance {
     Governance {
         authors: recode(&old.authors),
         enactments: recode(&old.enactments),
-        open: recode(&old.open),
+        open: old.open.iter().map(|(place, open)| (recode(place), motion(open))).collect(),
         scheduled: recode(&old.scheduled),
         enacted: old.enacted.clone(),
         ticket_seed: old.ticket_seed,
@@ -46,6 +46,11 @@ pub(super) fn inherit(old: &old::Governance) -> Governance {
         // Those who answered may not have been upgraded, so a vacating waits for the next.
         roll_call: <_>::default(),
         leavers_refused_from_us: old.leavers_refused_from_us,
-        vacating: recode(&old.vacating),
+        vacating: old.vacating.iter().map(motion).collect(),
     }
+}
+
+/// No earlier protocol had elections, so it has no slate.
+fn motion(old: &old::OpenMotion) -> OpenMotion {
+    recode(&(old, None::<()>))
 }

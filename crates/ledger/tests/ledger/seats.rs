@@ -1,5 +1,7 @@
 //! Seats that are added and vacated (G6, G11, G12).
 
+mod elections;
+
 use crate::{
     changes::{approvals, arrivals, motion, propose, seat},
     harness::*,

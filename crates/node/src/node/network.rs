@@ -4,7 +4,7 @@ use crate::{
     Message, Tap,
     courier::{Courier, Sender},
     leavers::Word,
-    reception::{MOST_NOTES, Note},
+    reception::{MOST_CANDIDATES_NOTES, MOST_NOTES, Note},
 };
 use lattice_ledger::Ledger;
 use lattice_link::{
@@ -61,6 +61,8 @@ pub struct Network {
     words: VecDeque<(Sender, Word)>,
     /// From new operators.
     notes: Vec<Note>,
+    /// From those of them that an election brings.
+    candidates_notes: VecDeque<Note>,
     pub peers_shunned: u64,
 }
 
@@ -84,6 +86,7 @@ impl Network {
             inbox: VecDeque::new(),
             words: VecDeque::new(),
             notes: Vec::new(),
+            candidates_notes: VecDeque::new(),
             peers_shunned: 0,
         }
     }
@@ -142,6 +145,12 @@ impl Network {
 
     pub fn tell_at(&mut self, seat: ValidatorId, address: &str, word: Word) {
         self.courier.tell_at(seat, address, word, self.socket.as_mut());
+    }
+
+    /// To the newcomer of this seat, which is not where the link sends.
+    pub fn send_note(&mut self, seat: ValidatorId, address: &str, note: &Note) {
+        let mut socket = self.link.paced(is_history, Instant::now(), self.socket.as_mut());
+        socket.send_to(seat, address, &note.datagram());
     }
 
     pub fn tap(&mut self) -> Option<&mut Box<dyn Tap>> {
@@ -272,7 +281,7 @@ impl Network {
                 let mut socket = self.link.paced(is_history, now, self.socket.as_mut());
                 self.words.extend(self.courier.receive((&datagram, source), now, &mut socket));
             } else if let Some(note) = Note::read(&datagram) {
-                self.notes.extend((self.notes.len() < MOST_NOTES).then_some(note));
+                self.keep(note);
             } else if let Some((from, bytes)) =
                 self.link.receive(&datagram, now, self.socket.as_mut())
             {
@@ -283,6 +292,18 @@ impl Network {
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn keep(&mut self, note: Note) {
+        let Self { notes, candidates_notes: urgent, .. } = self;
+        match note.is_a_candidates() {
+            true => urgent.extend((urgent.len() < MOST_CANDIDATES_NOTES).then_some(note)),
+            false => notes.extend((notes.len() < MOST_NOTES).then_some(note)),
+        }
+    }
+
+    pub fn next_candidates_note(&mut self) -> Option<Note> {
+        self.candidates_notes.pop_front()
     }
 
     pub fn next_word(&mut self) -> Option<(Sender, Word)> {
@@ -322,7 +343,9 @@ fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
     match message {
         Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
         Message::Ordering(Certified(_) | Ticket(_) | Vote(_)) => to.len() > 1,
-        Message::Canvass(_) | Message::Unlogged(_) | Message::LeftOut(_) => true,
+        Message::Canvass(_) | Message::Unlogged(_) | Message::LeftOut(_) | Message::Stored(_) => {
+            true
+        }
         _ => false,
     }
 }

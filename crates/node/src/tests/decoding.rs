@@ -122,6 +122,7 @@ pub fn one_of_each_message() -> Vec<Message> {
         Message::Canvass(vec![waiting.message.reference()]),
         Message::Unlogged(vec![block(0, 1, 1)]),
         Message::LeftOut(block(0, 1, 1)),
+        Message::Stored(digest),
         Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {
             transfer: 1,

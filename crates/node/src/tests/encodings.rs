@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "caf18f1b5cc1e4a7ee8aeb8287134a2941ded504c22c15d4d43425405dd4ed9d"),
+        (6, "b494ad354a7c65163617cdd73987877065c59383d32998b7dbfcff328fc31641"),
         "once a version is released, another digest needs another version"
     );
 }

@@ -94,6 +94,9 @@ impl Worker for EmptyHanded {
         for open in ledger.open_blocks().filter(|open| open.block.shard < 4) {
             _ = self.0.try_send(Output::Pass(open.reference, PassCause::Unavailable));
         }
+        if ledger.roll_call_us().is_some() {
+            _ = self.0.try_send(Output::Hello { probe_ns: 1000 });
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod canvass;
 mod cluster;
 mod damage;
 mod door;
+mod elections;
 mod eras;
 mod floods;
 mod leavers;

@@ -2,7 +2,7 @@
 
 use super::{FolderLabel, LABEL, LOCK};
 use crate::{
-    DataFile, Disk, Journaled, Note, Owner, StoreError,
+    CANDIDATE, DataFile, Disk, Journaled, Note, Owner, StoreError,
     handovers::{begins_with_handover, begins_with_handover_of},
     page::{MAGIC, PAGE},
     sealed::begins_sealed,
@@ -79,6 +79,10 @@ impl FolderView {
             return Err(StoreError::OtherNetwork { found, expected: *network });
         }
         let is_unclaimed = validator.is_none() && self.needs_an_owner(genesis.histories());
+        // An elected newcomer's history is the network's, and as yet no seat's.
+        let journal = journal.filter(|it| it.validator != CANDIDATE);
+        let validator =
+            validator.filter(|&it| it != CANDIDATE).or(self.label().map(|it| it.validator));
         Ok(Ownership { journal, validator, is_unclaimed })
     }
 

@@ -197,6 +197,9 @@ impl Journal {
         // syncing is not enough. Each earlier one was synced before the next was written.
         let mut journal = Self::at(disk.clone(), owner, generation, last_label.first_page);
         journal.write(&last_batch).map_err(StoreError::io(file_of(generation)))?;
+        if validator != owner.validator {
+            journal.restart(&records)?;
+        }
         Ok((journal, records, None))
     }
 

@@ -1,0 +1,97 @@
+//! Giving an elected set the history, and holding the era's end back until it has that (`docs/changes.md`, rule G14).
+
+use super::Node;
+use crate::{
+    Item, Message, NodeError,
+    catch_up::Uploads,
+    chain::State,
+    reception::{Answer, Keepers, Note, Reminder, Request, stays_after},
+};
+use lattice_protocol::{Digest, ValidatorId};
+use std::sync::Arc;
+use tokio::time::Instant;
+
+pub struct Electing {
+    /// Secret, and new with each run.
+    salt: [u8; 32],
+    /// Apart from the validators', so that a leaver cannot use up its newcomer's share.
+    uploads: Uploads,
+    keepers: Keepers,
+    reminder: Reminder,
+}
+
+impl Electing {
+    pub fn new(salt: [u8; 32], now: Instant) -> Self {
+        let (keepers, reminder) = <_>::default();
+        Self { salt, uploads: Uploads::new(now), keepers, reminder }
+    }
+}
+
+impl Node {
+    /// The newest notarized batch, if it would hand the network over to an elected set.
+    fn awaiting_the_elected(&self) -> Option<Arc<State>> {
+        let state = self.chain.state(&self.replica.notarization()?.ballot.header)?;
+        (state.ledger.ends_in_an_election() && self.ends_era(state)).then(|| state.clone())
+    }
+
+    pub(super) fn may_finalize(&self) -> bool {
+        self.awaiting_the_elected().is_none_or(|last| self.electing.keepers.are_a_quorum(&last))
+    }
+
+    pub(super) fn tend_election(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.electing.uploads.prune(now);
+        if let Some(last) = self.awaiting_the_elected().filter(|it| stays_after(it, self.seat.me))
+            && self.electing.reminder.take_due(last.digest, now)
+        {
+            if self.storage.has_unsynced() {
+                self.storage.sync()?;
+            }
+            let voters = self.seat.committee.seats().ids().collect();
+            self.network.send(voters, Message::Stored(last.digest));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_stored(&mut self, from: ValidatorId, batch: Digest) {
+        self.electing.keepers.note_seated(from, batch);
+        self.may_advance |= self.awaiting_the_elected().is_some() && self.may_finalize();
+    }
+
+    /// It need not be ready. After a restart, it becomes so only by a finalization that may wait for them.
+    pub(super) fn on_candidates_note(&mut self, note: Note, now: Instant) {
+        match (note, self.awaiting_the_elected()) {
+            (Note::Request(request), _) => self.answer_candidate(request, now),
+            (Note::Stored(stored), Some(last)) => {
+                self.electing.keepers.note_newcomer(&stored, &last, self.seat.committee.id());
+                self.may_advance |= self.may_finalize();
+            }
+            _ => {}
+        }
+    }
+
+    /// Only at the address that a quorum has approved. Until a request shows the token that was sent
+    /// there, anyone may have made it, and it draws no more bytes than it has.
+    fn answer_candidate(&mut self, Request { key, nonce, token, fetch }: Request, now: Instant) {
+        let tip = self.chain.tip().clone();
+        let Some((seat, address)) = tip.ledger.elected(&key) else { return };
+        let own_token = Digest::of(&[&self.electing.salt, &key.0, address.as_bytes()]);
+        let answers = match fetch {
+            _ if token != own_token => vec![Answer::Token(own_token)],
+            None => {
+                let finalization = self.replica.finalization().cloned();
+                vec![Answer::Certificates(
+                    [finalization, self.replica.notarization().cloned()].into(),
+                )]
+            }
+            Some(fetch) => {
+                let encode = |item: &Item| item.encode(&self.chain, &self.archive);
+                let pieces = self.electing.uploads.answer(seat.into(), fetch, encode, now);
+                pieces.into_iter().map(Answer::Fetched).collect()
+            }
+        };
+        for answer in answers {
+            let note = Note::Answer { from: self.seat.me, nonce, answer };
+            self.network.send_note(seat, address, &note);
+        }
+    }
+}

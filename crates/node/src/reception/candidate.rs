@@ -1,0 +1,224 @@
+//! An elected newcomer, until it has its seat. It follows the log through [`Note`]s, answers the ledger's
+//! call once it holds the whole history, and tells the voters when it has stored their last batch.
+
+use super::{
+    Answer, Note, Request,
+    keepers::{Reminder, Stored},
+    study::Study,
+};
+use crate::{Fetch, NodeError, courier::Courier};
+use lattice_link::Socket;
+use lattice_ordering::CertifiedBallot;
+use lattice_protocol::{Committee, Digest, Secret, ValidatorId};
+use lattice_store::{CANDIDATE, Disk, Journaled};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::time::Instant;
+
+/// Validators that it turns to on each tick, so that one that is down or lies seldom costs the tick.
+const ASKED_AT_ONCE: usize = 2;
+
+pub struct Candidate<'a> {
+    secret: &'a Secret,
+    disk: Arc<dyn Disk>,
+    seed: [u8; 32],
+    /// It has begun in this folder, now or before a restart.
+    has_begun: bool,
+    study: Option<Study>,
+    turn: usize,
+    tokens: BTreeMap<ValidatorId, Digest>,
+    /// The last request to each, to be sent again if it needs another token.
+    requests: BTreeMap<ValidatorId, Option<Fetch>>,
+    /// Those whose certificates it awaits. No one gets more checked than it was asked for.
+    asked: BTreeSet<ValidatorId>,
+    reminder: Reminder,
+    has_warned: bool,
+}
+
+impl<'a> Candidate<'a> {
+    /// `seed` is secret, and new with each run.
+    pub fn new(
+        secret: &'a Secret,
+        genesis: &Committee,
+        disk: Arc<dyn Disk>,
+        seed: [u8; 32],
+    ) -> Self {
+        let journal = Journaled::read(&*disk, genesis.id());
+        let has_begun = journal.is_ok_and(|it| it.is_some_and(|it| it.validator == CANDIDATE));
+        let (study, tokens, requests, asked, reminder, has_warned) = <_>::default();
+        // Newcomers should not all begin with the same validators.
+        let turn = u16::from_be_bytes([seed[0], seed[1]]).into();
+        Self {
+            secret,
+            disk,
+            seed,
+            has_begun,
+            study,
+            turn,
+            tokens,
+            requests,
+            asked,
+            reminder,
+            has_warned,
+        }
+    }
+
+    /// Keeps strangers from sending an answer, and one validator from sending another's.
+    fn nonce(&self, validator: ValidatorId) -> Digest {
+        Digest::of(&[b"lattice-candidate", &self.seed, &validator.to_be_bytes()])
+    }
+
+    /// `ready_for` is the seat that validators have welcomed it to. Until then its key may have had one,
+    /// and the folder is left alone.
+    pub fn tick(
+        &mut self,
+        ready_for: Option<ValidatorId>,
+        courier: &Courier,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) -> Result<(), NodeError> {
+        if ready_for.is_none() && !self.has_begun {
+            return Ok(());
+        }
+        let committee = courier.succession().current();
+        self.turn += ASKED_AT_ONCE;
+        let due = (self.turn..self.turn + ASKED_AT_ONCE).map(|it| committee.seats().at_rank(it));
+        for seat in due.clone() {
+            self.asked.insert(seat);
+            self.ask(seat, None, courier, socket);
+        }
+        let Some(study) = &mut self.study else { return Ok(()) };
+        study.tend(now)?;
+        let call = study.reached().ledger.call_to(&self.secret.signing_key());
+        if let Some(arrival) = call.filter(|it| ready_for == Some(it.validator) && study.is_whole())
+        {
+            study.sync()?;
+            let arrived = Note::Arrived(self.secret.sign(committee.id(), arrival));
+            due.for_each(|seat| arrived.post(seat, courier, socket));
+        }
+        Ok(())
+    }
+
+    /// Call it after each tick and each read. Returns when it is due again, if that may be before the next.
+    pub fn advance(
+        &mut self,
+        courier: &Courier,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) -> Result<Option<Instant>, NodeError> {
+        let Some(study) = &mut self.study else { return Ok(None) };
+        let (committee, key) = (courier.succession().current(), self.secret.signing_key());
+        let (fetches, due) = (study.advance(committee, now)?, study.next_request(now));
+        let last = study.tip().filter(|it| it.ledger.ends_in_an_election());
+        if let Some(last) = last.filter(|it| it.ledger.elected(&key).is_some())
+            && self.reminder.take_due(last.digest, now)
+        {
+            study.sync()?;
+            let stored = self.secret.sign(committee.id(), Stored { key, batch: last.digest });
+            let stored = Note::Stored(stored);
+            committee.seats().ids().for_each(|seat| stored.post(seat, courier, socket));
+        }
+        for (peer, fetch) in fetches {
+            if let Some(seat) = peer.seat() {
+                self.ask(seat, Some(fetch), courier, socket);
+            }
+        }
+        Ok(due)
+    }
+
+    /// Takes any bytes.
+    pub fn receive(
+        &mut self,
+        datagram: &[u8],
+        courier: &Courier,
+        now: Instant,
+        socket: &mut dyn Socket,
+    ) -> Result<(), NodeError> {
+        let Some(Note::Answer { from, nonce, answer }) = Note::read(datagram) else {
+            return Ok(());
+        };
+        if nonce != self.nonce(from) || !courier.succession().current().seats().contains(from) {
+            return Ok(());
+        }
+        match (answer, &mut self.study) {
+            (Answer::Token(token), _) => {
+                self.tokens.insert(from, token);
+                if let Some(fetch) = self.requests.remove(&from) {
+                    self.send(from, fetch, courier, socket);
+                }
+            }
+            (Answer::Certificates(newest), _) if self.asked.remove(&from) => {
+                newest.into_iter().flatten().try_for_each(|it| self.note(it, courier, now))?
+            }
+            (Answer::Fetched(fetched), Some(study)) => study.receive(from.into(), fetched, now)?,
+            (Answer::Certificates(_) | Answer::Fetched(_), _) => {}
+        }
+        Ok(())
+    }
+
+    /// Leaves the folder to the node.
+    pub fn finish(self) -> Result<(), NodeError> {
+        self.study.map_or(Ok(()), |mut study| study.sync())
+    }
+
+    fn note(
+        &mut self,
+        certified: CertifiedBallot,
+        courier: &Courier,
+        now: Instant,
+    ) -> Result<(), NodeError> {
+        let (known, is_news) = (courier.succession(), |it: &Study| it.is_news(&certified));
+        if !(self.study.as_ref().is_none_or(is_news) && certified.is_valid(known.current())) {
+            return Ok(());
+        }
+        if self.study.is_none() && self.may_begin(known.first())? {
+            tracing::info!("this key is elected: fetching the history");
+            let seed = Digest::of(&[b"lattice-study", &self.seed]).0;
+            self.study = Some(Study::open(known.first(), self.disk.clone(), seed, now)?);
+            self.has_begun = true;
+        }
+        self.study.iter_mut().for_each(|study| study.note(certified.clone()));
+        Ok(())
+    }
+
+    /// A motion by hand lets a newcomer use its leaver's folder, and one liar can make it seem elected.
+    /// So such a folder is no error.
+    fn may_begin(&mut self, genesis: &Committee) -> Result<bool, NodeError> {
+        let journaled = Journaled::read(&*self.disk, genesis.id())?.map(|it| it.validator);
+        let owner = self.disk.label().map(|it| it.validator).or(journaled);
+        let other = owner.filter(|&owner| owner != CANDIDATE);
+        if let Some(seat) = other.filter(|_| !std::mem::replace(&mut self.has_warned, true)) {
+            tracing::warn!(
+                "this key is elected, and cannot fetch the history, since the data folder is validator \
+                 {seat}'s: start the node on an empty one"
+            );
+        }
+        Ok(other.is_none())
+    }
+
+    fn ask(
+        &mut self,
+        to: ValidatorId,
+        fetch: Option<Fetch>,
+        courier: &Courier,
+        socket: &mut dyn Socket,
+    ) {
+        self.requests.insert(to, fetch.clone());
+        self.send(to, fetch, courier, socket);
+    }
+
+    fn send(
+        &self,
+        to: ValidatorId,
+        fetch: Option<Fetch>,
+        courier: &Courier,
+        socket: &mut dyn Socket,
+    ) {
+        let (key, token) =
+            (self.secret.signing_key(), self.tokens.get(&to).copied().unwrap_or_default());
+        Note::Request(Request { key, nonce: self.nonce(to), token, fetch })
+            .post(to, courier, socket);
+    }
+}

@@ -1,0 +1,84 @@
+//! Which of an elected set have stored the batch that hands the network over to them.
+//!
+//! Those who lose an election may switch off once that batch is final. So no one votes to finalize it
+//! until a quorum of the elected say that they have it (`docs/changes.md`, rule G14).
+
+use crate::{chain::State, timers::REPEATS_APART};
+use lattice_protocol::{
+    Change, Digest, HexBytes, Signed, Signers, Statement, ValidatorId, is_signed_by,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tokio::time::Instant;
+
+/// A newcomer's word that a power cut would leave it this batch, and the ledger after it. One who
+/// stays says so over the link.
+#[derive(Serialize, Deserialize)]
+pub struct Stored {
+    pub key: HexBytes<32>,
+    pub batch: Digest,
+}
+
+impl Statement for Stored {
+    const NAMESPACE: &'static [u8] = b"lattice-stored";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [self.key.0, self.batch.0].concat()
+    }
+}
+
+/// By seat, the batch that each has last named. A seat's leaver does not speak for its newcomer.
+#[derive(Default)]
+pub struct Keepers {
+    seated: BTreeMap<ValidatorId, Digest>,
+    newcomers: BTreeMap<ValidatorId, Digest>,
+}
+
+fn seats_given_after(last: &State) -> Signers {
+    let changes = last.ledger.handover().unwrap_or_default().iter();
+    changes.filter(|change| change.gives_a_seat()).filter_map(Change::validator).collect()
+}
+
+pub fn stays_after(last: &State, seat: ValidatorId) -> bool {
+    last.ledger.seats().contains(seat) && !seats_given_after(last).contains(seat)
+}
+
+impl Keepers {
+    pub fn note_seated(&mut self, seat: ValidatorId, batch: Digest) {
+        self.seated.insert(seat, batch);
+    }
+
+    pub fn note_newcomer(&mut self, stored: &Signed<Stored>, last: &State, network: &Digest) {
+        let Stored { key, batch } = stored.message;
+        if batch == last.digest
+            && let Some((seat, _)) = last.ledger.elected(&key)
+            && self.newcomers.get(&seat) != Some(&batch)
+            && is_signed_by(&key, network, stored)
+        {
+            self.newcomers.insert(seat, batch);
+        }
+    }
+
+    pub fn are_a_quorum(&self, last: &State) -> bool {
+        let (elected, given) = (last.ledger.seats(), seats_given_after(last));
+        let has_stored = |&seat: &ValidatorId| {
+            let words = if given.contains(seat) { &self.newcomers } else { &self.seated };
+            words.get(&seat) == Some(&last.digest)
+        };
+        elected.ids().filter(has_stored).count() >= elected.quorum()
+    }
+}
+
+/// When a keeper says so. Datagrams get lost, and voters restart.
+#[derive(Default)]
+pub struct Reminder(Option<(Digest, Instant)>);
+
+impl Reminder {
+    pub fn take_due(&mut self, batch: Digest, now: Instant) -> bool {
+        let is_due = self.0.is_none_or(|(told, at)| told != batch || now - at >= REPEATS_APART);
+        if is_due {
+            self.0 = Some((batch, now));
+        }
+        is_due
+    }
+}

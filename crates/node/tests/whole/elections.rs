@@ -1,0 +1,166 @@
+//! Those who lose an election can switch off at its handover.
+
+use crate::cluster::{Cluster, Machine, first_address, handovers, pass};
+use lattice_node::{FoundSeat, Handle, find_seat};
+use lattice_protocol::*;
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use tokio::task::JoinHandle;
+
+/// The founders' machines come first, and then the newcomers'.
+struct Electorate {
+    cluster: Cluster,
+    seeking: BTreeMap<usize, JoinHandle<FoundSeat>>,
+}
+
+impl Electorate {
+    /// Its history reaches past two snapshots, so a newcomer cannot replay it.
+    async fn of(validators: u16) -> Self {
+        let rules = Rules { validators, shards: 2, backers: 1, checkers: 1, ..Rules::default() };
+        let mut cluster = Cluster::stopped(rules);
+        for node in 0..validators {
+            cluster.machines[usize::from(node)].address = Some(first_address(node));
+            cluster.start(node.into(), None);
+        }
+        cluster.produce(10).await;
+        assert!(cluster.height(0) > 2 * SNAPSHOT_HEIGHTS);
+        Self { cluster, seeking: BTreeMap::new() }
+    }
+
+    /// Starts a newcomer for each of these seats, and logs their election.
+    async fn elect(&mut self, seats: Range<ValidatorId>) {
+        let (founders, network) =
+            (self.cluster.committee.seats().clone(), *self.cluster.committee.id());
+        let mut slate = Vec::new();
+        for validator in seats {
+            let (secret, address) =
+                (Secret::test_newcomer(0, validator), format!("new:{}", validator + 1));
+            let identity = secret.identity();
+            self.cluster.machines.push(Machine::default());
+            let node = self.cluster.machines.len() - 1;
+            self.cluster.machines[node].newcomer = Some(secret);
+            self.cluster.machines[node].address = Some(address.clone());
+            self.seek(node);
+            slate.push(match founders.contains(validator) {
+                true => Change::Seat { validator, identity, address },
+                false => Change::AddSeat { validator, identity, address },
+            });
+        }
+        let expiry = Expiry { time_us: u64::MAX }.into();
+        let motion = self.cluster.propose(0, vec![Election::of(&slate).into(), expiry]).await;
+        let key = |validator| Secret::test_validator(0, validator);
+        let approve = |validator| key(validator).sign(&network, Approval { validator, motion });
+        let part = Petition::Slate(key(0).sign(&network, SlatePart::first_of(0, &slate)));
+        let approvals = (1..founders.quorum() as ValidatorId).map(approve).map(Petition::Approval);
+        for petition in approvals.chain([part]) {
+            assert_eq!(self.cluster.node(0).petition(petition).await, Ok(Ok(())));
+        }
+    }
+
+    fn seek(&mut self, node: usize) {
+        let (mut socket, genesis) = (self.cluster.plug_in(node), self.cluster.committee.clone());
+        let Machine { newcomer, disk, signing, .. } = &self.cluster.machines[node];
+        let (secret, disk, signing) = (newcomer.clone().unwrap(), disk.clone(), signing.clone());
+        let seed = Digest::of(&[&node.to_be_bytes(), &self.cluster.height(0).to_be_bytes()]).0;
+        let search =
+            async move { find_seat(&genesis, &secret, disk, signing, &mut socket, seed).await };
+        self.seeking.insert(node, tokio::spawn(async { search.await.unwrap() }));
+    }
+
+    fn stop_seeking(&mut self, node: usize) {
+        self.seeking.remove(&node).unwrap().abort();
+        self.cluster.machines[node].disk = Arc::new(self.cluster.machines[node].disk.copy());
+    }
+
+    /// Blocks keep coming meanwhile.
+    async fn until(&mut self, holds: impl Fn(&Self) -> bool) {
+        for step in 0..60_000 {
+            if holds(self) {
+                return;
+            } else if step % 200 == 0 {
+                self.cluster.submit_round();
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        panic!("nothing came of it by height {}", self.cluster.height(0));
+    }
+
+    async fn until_all_have_answered(&mut self) {
+        let is_called = |node: &Handle| node.settled().ledger.roll_call_us().is_some();
+        self.until(|it| {
+            it.cluster.height(0) % SNAPSHOT_HEIGHTS >= 57 && is_called(it.cluster.node(0))
+        })
+        .await
+    }
+
+    async fn until_it_passes(&mut self) {
+        self.until(|it| !it.cluster.node(0).settled().ledger.scheduled().is_empty()).await
+    }
+
+    /// Kills these machines as soon as one newcomer has learnt its seat. The others must then go on with
+    /// every verdict that node 0 had served.
+    async fn assert_goes_on_without(mut self, gone: Range<usize>) {
+        self.until(|it| it.seeking.values().any(JoinHandle::is_finished)).await;
+        let served = self.cluster.served(0);
+        gone.clone().for_each(|node| self.cluster.kill(node));
+        for _ in 0..200 {
+            let found = Vec::from_iter(self.seeking.extract_if(.., |_, it| it.is_finished()));
+            for (node, search) in found {
+                self.cluster.machines[node].found = Some(search.await.unwrap());
+                self.cluster.start(node, None);
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        assert!(self.seeking.is_empty());
+        // The wires have room for as many seats as there are machines.
+        self.cluster.machines.rotate_left(gone.end);
+        let nodes = Vec::from_iter(0..self.cluster.machines.len() - gone.len());
+        pass(40).await;
+        self.cluster.assert_grows(&nodes).await;
+        for &node in &nodes {
+            assert!(
+                served.len() >= 20 && self.cluster.served(node).starts_with(&served),
+                "node {node}"
+            );
+            assert_eq!(handovers(self.cluster.node(node), u64::MAX).len(), 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_newcomers_take_over_from_four_founders_that_all_switch_off_at_the_handover() {
+    let mut network = Electorate::of(4).await;
+    network.elect(0..5).await;
+    network.assert_goes_on_without(0..4).await;
+}
+
+/// The three leavers and one who stays are a quorum of the old set, and all four are then lost.
+#[tokio::test(start_paused = true)]
+async fn an_era_does_not_end_while_only_its_leavers_and_one_other_have_its_last_batch() {
+    let mut network = Electorate::of(6).await;
+    network.elect(0..3).await;
+    network.until_all_have_answered().await;
+    (4..6).for_each(|node| network.cluster.kill(node));
+    (6..9).for_each(|node| network.stop_seeking(node));
+    network.until_it_passes().await;
+    pass(60).await;
+    assert_eq!(network.cluster.node(0).succession().current().era(), 0, "the leavers have let go");
+
+    (4..6).for_each(|node| network.cluster.start(node, None));
+    (6..9).for_each(|node| network.seek(node));
+    network.assert_goes_on_without(0..4).await;
+}
+
+/// No voter is then ready, and none can become so before the newcomers have been served.
+#[tokio::test(start_paused = true)]
+async fn an_election_outlasts_a_restart_of_every_machine_just_before_its_handover() {
+    let mut network = Electorate::of(4).await;
+    network.elect(0..4).await;
+    network.until_all_have_answered().await;
+    (4..8).for_each(|node| network.stop_seeking(node));
+    network.until_it_passes().await;
+    pass(5).await;
+    (0..4).for_each(|node| network.cluster.kill(node));
+    (0..4).for_each(|node| network.cluster.start(node, None));
+    (4..8).for_each(|node| network.seek(node));
+    network.assert_goes_on_without(0..4).await;
+}
