@@ -9,7 +9,15 @@ from checker.record import Setup
 
 LIES = ("false-timeouts", "false-invalid", "cover-up", "misreport", "co-scale", "equivocate")
 BAD_BLOCKS = ("slow-blocks", "invalid-blocks")
-DISHONEST = (*LIES, *BAD_BLOCKS, "rubber-stamp", "withhold", "double-sign", "censor")
+DISHONEST = (
+    *LIES,
+    *BAD_BLOCKS,
+    "rubber-stamp",
+    "withhold",
+    "false-no-data",
+    "double-sign",
+    "censor",
+)
 BROKEN_SHARE = 0.5
 Seatings = list[tuple[float, frozenset[int]]]
 """Each era's seats, with the moment at which it was first seen to have begun."""
@@ -32,7 +40,8 @@ class Fault:
     loss: float = 0.0
     share: float = 0.0
     """Of executions in which a bit flips."""
-    withholds_data: bool = False
+    holders: frozenset[int] | None = None
+    """Who can get the data of its bad blocks, if not everyone can."""
     unstaked: bool = False
     """Its lies are told in readings, so it makes no report a lie."""
 
@@ -65,6 +74,7 @@ def faults(setup: Setup) -> list[Fault]:
         [(name, options)] = tagged.items()
         end = seconds(event["until"]) if event["until"] else inf
         members = frozenset(setup.groups[event["group"]] if event["group"] else ())
+        fed = frozenset(setup.groups[event["data_for"]]) if event.get("data_for") else None
         found.append(
             Fault(
                 name,
@@ -74,7 +84,7 @@ def faults(setup: Setup) -> list[Fault]:
                 one_way=options.get("one_way", False),
                 factor=options.get("factor", 1.0),
                 opposite=frozenset(setup.groups[event["from"]]) if event.get("from") else None,
-                withholds_data=bool(event.get("data_for")),
+                holders=None if fed is None else fed | members,
                 unstaked=event.get("unstaked", False),
                 loss=options.get("loss", 0.0),
                 share=options.get("share", 0.0),

@@ -140,6 +140,10 @@ impl fmt::Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { validator, name, network, height, lane, rules, .. } = &self.status;
         let Status { verdict_count, open_blocks, open_disputes, .. } = &self.status;
+        let waiting = match self.status.blocks_awaiting_data {
+            0 => "",
+            count => &format!(", {count} waiting for data"),
+        };
         let state = match self.status.health() {
             Health::Ready { .. } => "ready",
             Health::CatchingUp { .. } if self.status.departure.is_some() => "has left",
@@ -178,7 +182,7 @@ impl fmt::Display for Overview {
         writeln!(f, "disk       syncs take {} ms{space}", node.recent_sync_us.div_ceil(1000))?;
         writeln!(
             f,
-            "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed"
+            "blocks     {verdict_count} decided, {open_blocks} open, {open_disputes} disputed{waiting}"
         )?;
         if let Some(ValidatorEntry { stake, ratio_ppm, work, .. }) = self.standing {
             let ratio = ratio_ppm.map(|ppm| format!("{:.3}", f64::from(ppm) / 1e6));

@@ -7,7 +7,7 @@ use crate::{
 use anyhow::{Context, anyhow, ensure};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{ErrorCode, Outcome, ProvedVerdict},
+    wire::{ErrorCode, Outcome, Progress, ProvedVerdict, WaitsFor},
 };
 use lattice_execution::Executor;
 use lattice_protocol::{
@@ -52,7 +52,7 @@ pub struct Args {
     /// The result to claim [default: the true one, found by executing the block]
     #[arg(long, value_name = "HEX")]
     result: Option<HexBytes<32>>,
-    /// Return once the block is in the log, without its verdict
+    /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
     /// How long to keep trying in all, even if the node restarts; making the block does not count
@@ -302,13 +302,24 @@ async fn follow(
     block: &Signed<Block>,
     no_wait: bool,
 ) -> Result<Answer, ClientError> {
-    let is_logged = |status| (status != Outcome::Pending).then_some(());
-    let submit = async || Ok(is_logged(client.submit_block(block).await?.status));
+    let (Block { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
+    let submit = async || {
+        let receipt = client.submit_block(block).await?;
+        // A block gets that answer until it has a class, whatever keeps it.
+        if receipt.waits_for == Some(WaitsFor::Data)
+            && !has_told.get()
+            && let Ok(Progress { waits_for: Some(_), summary, .. }) =
+                client.progress(shard, slot).await
+        {
+            tell!("{summary}");
+            has_told.set(true);
+        }
+        Ok((receipt.status != Outcome::Pending).then_some(()))
+    };
     repeat(ClientError::is_transient, submit).await?;
     if no_wait {
         return Ok(Answer::Logged(block.message));
     }
-    let Block { shard, slot, .. } = block.message;
     let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);
     Ok(Answer::Decided(verdict.await?.into()))
 }

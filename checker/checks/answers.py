@@ -48,10 +48,7 @@ class Truths:
 
     def is_good(self, block: Json, rules: Json) -> bool:
         longest_us = GOOD_SHARE_OF_BACK_LIMIT * rules["back_limit_us"] / self._shift
-        may_lack_data = any(
-            f.withholds_data and f.covers(block["submitted_s"]) for f in self._liars
-        )
-        is_sound = block["truth"] == "good" or (block["truth"] == "slow" and not may_lack_data)
+        is_sound = block["truth"] in ("good", "slow")
         return bool(is_sound and block["work_ms"] * 1000 <= longest_us)
 
     def is_bad(self, block: Json, rules: Json) -> bool:

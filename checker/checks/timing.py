@@ -5,6 +5,7 @@ from itertools import pairwise
 from math import inf
 
 from checker import formats, scenario
+from checker.checks import data
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.receipts import is_in, receipt
@@ -36,11 +37,12 @@ def time_with_quorum(excused: list[Period], start: float, end: float) -> float:
 def check(history: History, findings: Findings) -> None:
     seatings, declared = history.seatings, history.declared
     excused = outages(seatings, history.faults + declared)
-    submissions = _submissions(history)
+    submissions, known = _submissions(history), history.known_blocks()
     for block, start in submissions.items():
         seen = history.first_seen.get(block)
         end = seen.source.received if seen else history.last_answered
         wait = time_with_quorum(excused, start, end)
+        wait -= data.excused_s(history, block, known[block], end)
         if seen or wait > DEADLINE_S:
             state = "was final" if seen else "was still not final"
             findings.expect(

@@ -38,7 +38,7 @@ class Senders:
         self._seed = client.setup.scenario["seed"]
         self._network = formats.network_id(client.setup.genesis)
         faults = scenario.faults(client.setup)
-        self._liars = scenario.members(faults, (*scenario.LIES, "withhold"))
+        self._liars = scenario.members(faults, (*scenario.LIES, "withhold", "false-no-data"))
         self._slots: Counter[int] = Counter()
         self._slots_lock = threading.Lock()
 

@@ -136,6 +136,14 @@ FORGED_REPORT = report(3, "valid") | {"signature": "00" * 64}
 OBJECTION = {"height": 2, "shard": 0, "slot": 0} | evidence("checker", report(2, "timeout"))
 OTHER_SIGNATURE = proved(FINAL, 0)["proof"]["finality"]["certificate"]["signature"]
 
+
+def _rejects_without_data(sample: Sample) -> None:
+    quorum_signs(0, decision="reject", reason="unavailable", penalties=[])(sample)
+    sample.setup.groups["all"] = [0, 1, 2, 3]
+    outage = {"at": {"secs": 0, "nanos": 0}, "until": None, "group": "all", "kind": "no-data"}
+    sample.setup.scenario["events"].append(outage)
+
+
 DOCTORS: dict[str, dict[str, Doctor]] = {
     "within-factor": {
         "one of the majority": quorum_signs(1, slashed=[0, 2]),
@@ -268,6 +276,7 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "kept at the door": adds(post(-45, block(3), 503)),
         "no outage to excuse it": lambda s: s.setup.groups["down"].pop(),
     },
+    "needs-data": {"rejected during an outage of the store": _rejects_without_data},
     "needs-quorum": {
         "a verdict": becomes("last read", sent=50.0, received=50.1),
         "a receipt": adds(post(50, block(3), "counted")),

@@ -29,8 +29,8 @@ from drill import PATIENCE_S, Json, get, is_up, read_verdicts, run, running
 SOUND, ONCE, SLOW, MISSING, CORRUPT, HANGING, ENDLESS, FIRST_OF_THE_LEAGUE = range(8)
 SHARDS = 48
 SLOW_S = 4
-# Validators wait so long for a block's data.
-DATA_DUE_S = 30
+# A node's first try for a block's data lasts so long.
+FIRST_TRY_S = 30
 VOUCHERS, OBJECTOR, RESTARTED = [0, 1, 2, 3, 4], 5, 6
 
 
@@ -51,10 +51,11 @@ class Block:
 class Producers(ThreadingHTTPServer):
     request_queue_size = 1024
 
-    def __init__(self, host: str) -> None:
-        super().__init__((host, 0), Download)
+    def __init__(self, host: str, download: type["Download"]) -> None:
+        super().__init__((host, 0), download)
         self.modules: dict[str, bytes] = {}
         self.shards_asked: list[int] = []
+        self.is_mended = False
 
 
 class Download(BaseHTTPRequestHandler):
@@ -64,7 +65,7 @@ class Download(BaseHTTPRequestHandler):
         _, shard, name = self.path.split("/")
         self.server.shards_asked.append(int(shard))
         with suppress(ConnectionError):
-            self.serve(int(shard), name)
+            self.serve(SOUND if self.server.is_mended else int(shard), name)
 
     def serve(self, shard: int, name: str) -> None:
         modules = self.server.modules
@@ -97,14 +98,17 @@ def until(what: str, is_so: Callable[[], object]) -> None:
 
 
 class Network:
-    def __init__(self, args: argparse.Namespace, stack: ExitStack) -> None:
+    def __init__(
+        self, args: argparse.Namespace, stack: ExitStack, download: type[Download]
+    ) -> None:
         self.bin: Path = args.bin
         self.dir: Path = args.dir
         self.bytes: int = args.bytes
+        self.patience_s: float = PATIENCE_S
         self.homes = [self.dir / str(index) for index in range(args.validators)]
         # A loopback address of its own, so that the ports are free.
         self.host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
-        self.producers = Producers(self.host)
+        self.producers = Producers(self.host, download)
         threading.Thread(target=self.producers.serve_forever, daemon=True).start()
         self.write_files()
         self.nodes = [stack.enter_context(ExitStack()) for _ in self.homes]
@@ -168,12 +172,17 @@ class Network:
         blocks = get(self.api, "/v1/blocks")["blocks"]
         return sum(it["vote_count"] for it in blocks if (it["shard"], it["slot"]) == place)
 
+    def parked(self) -> set[tuple[int, int]]:
+        blocks = get(self.api, "/v1/blocks")["blocks"]
+        return {(it["shard"], it["slot"]) for it in blocks if it.get("waits_for") == "data"}
+
     def decide(self, block: Block, *lies: list[object]) -> Block:
         """The producer is in league with any liars, and serves no data until they are heard."""
         name, modules = f"{block.made['salt']}.wasm", self.producers.modules
         withheld = {name: modules.pop(name)} if lies else {}
         flags = [f"--{key}={value}" for key, value in block.made.items()]
         submit = [self.bin / "wasm-chain", "submit", "--key=producer.key", f"--node={self.api}"]
+        submit.append(f"--timeout={self.patience_s:.0f}s")
         began, place = time.monotonic(), (block.shard, block.slot)
         with ThreadPoolExecutor(len(lies) + 1) as pool:
             commands = [*lies, [*submit, "--no-wait"]]
@@ -251,33 +260,33 @@ def scarce_data(network: Network) -> Iterator[str]:
 
 
 def bad_data(network: Network) -> Iterator[str]:
-    """Slow, missing, corrupt, hanging and endless data harm no validator and no other shard."""
+    """Slow, missing, corrupt, hanging and endless data is never judged, and harms no one else."""
     places = [(MISSING, 0), (CORRUPT, 0), (ENDLESS, 0), *((HANGING, slot) for slot in range(6))]
     bad, slow = [network.make(*it) for it in places], [network.make(SLOW, it) for it in range(5)]
     sound = list[Block]()
     with ThreadPoolExecutor(len(bad) + 1) as pool:
         waits = [pool.submit(network.decide, block) for block in bad]
-        waits.append(pool.submit(lambda: [network.decide(block) for block in slow][-1]))
-        while not all(wait.done() for wait in waits):
+        slow_ones = pool.submit(lambda: [network.decide(block) for block in slow][-1])
+        while not slow_ones.done():
             sound.append(network.decide(network.make(SOUND, 100 + len(sound))))
-        print(*(wait.result() for wait in waits), sep="\n")
+        until("the blocks wait for their data", lambda: network.parked() == set(places))
+        wasted = max(map(network.producers.shards_asked.count, (CORRUPT, ENDLESS)))
+        if network.downloads(*bad) or any(wait.done() for wait in waits):
+            yield "bad data was stored, or got a verdict"
+        network.producers.is_mended = True
+        print(*(wait.result() for wait in [*waits, slow_ones]), sep="\n")
     waits_s = [block.wait_s for block in sound]
     median_s = statistics.median(waits_s)
     print(
         f"{len(sound)} sound blocks meanwhile: median {median_s:.2f} s, worst {max(waits_s):.2f} s"
     )
-    if median_s >= min(block.wait_s for block in slow) or max(waits_s) >= DATA_DUE_S:
+    if median_s >= min(block.wait_s for block in slow) or max(waits_s) >= FIRST_TRY_S:
         yield "sound blocks waited for other shards' data"
-    for block in slow + sound:
+    for block in slow + sound + bad:
         yield from expect(block, "accept", None, [])
-    for block in bad:
-        yield from expect(block, "reject", "unavailable", [])
-    wasted = max(map(network.producers.shards_asked.count, (CORRUPT, ENDLESS)))
     print(f"a block's bad data was downloaded {wasted} times")
     if wasted > 3 * len(network.homes):
         yield "bad data took bandwidth that other shards may need"
-    if network.downloads(*bad):
-        yield "bad data was stored"
 
 
 def restart(network: Network) -> Iterator[str]:
@@ -339,7 +348,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     faults = list[str]()
     with ExitStack() as stack:
-        network = Network(parser.parse_args(), stack)
+        network = Network(parser.parse_args(), stack, Download)
         for step in (contract, sound_blocks, scarce_data, bad_data, restart, disputes, aftermath):
             print(f"\n{step.__doc__}", flush=True)
             faults += step(network)

@@ -33,6 +33,8 @@ Json = dict[str, Any]
 
 SHARDS = 40
 LATE_S = 2
+# Past the 30 s for which a lane tries after errors that it cannot put down to missing data.
+PARKED_S = 35
 PATIENCE_S = 240
 
 
@@ -41,7 +43,7 @@ class Case:
     program: str
     seconds: float
     decision: str
-    # When validators get the module: "early", "late" or "never".
+    # When validators get the module: "early", "late" or "once parked".
     data: str = "early"
     # Whether the liars vouch for it.
     lie: bool = False
@@ -54,13 +56,13 @@ CASES = {
     "memory-bound": Case("memory", 0.25, "accept"),
     "spare gas": Case("arithmetic", 0.25, "accept", gas=1000),
     "late data": Case("arithmetic", 0.1, "accept", data="late"),
-    "no data": Case("arithmetic", 0.1, "reject", data="never"),
+    "no data": Case("arithmetic", 0.1, "accept", data="once parked"),
     "out of gas": Case("arithmetic", 0.1, "reject", gas=0.9),
     "trapping": Case("trap", 0.1, "reject", lie=True),
     "underpriced": Case("underpriced", 8, "reject", lie=True),
     "endless": Case("endless", 0.1, "reject", lie=True),
 }
-GOOD = [name for name, case in CASES.items() if case.decision == "accept"]
+GOOD = [name for name, case in CASES.items() if case.decision == "accept" and name != "no data"]
 
 
 def run(*words: object, cwd: Path | None = None) -> str:
@@ -188,7 +190,9 @@ def serve(args: argparse.Namespace) -> None:
                 place = seen["shard"], seen["slot"]
                 waited = time.monotonic() - first_seen.setdefault(place, time.monotonic())
                 block = blocks.get(place)
-                if block and CASES[block["case"]].data == "late" and waited > LATE_S:
+                is_parked = seen.get("waits_for") == "data" and waited > PARKED_S
+                is_due = {"late": waited > LATE_S, "once parked": is_parked}
+                if block and is_due.get(CASES[block["case"]].data):
                     module(block).write_bytes(bytes.fromhex(block["module"]))
                     block["case"] = "arithmetic"
             for place in read_verdicts(home / "verdicts.jsonl").keys() & blocks.keys():
@@ -201,8 +205,6 @@ def faults_of(block: Json, verdict: Json, liars: set[int]) -> Iterator[str]:
     backers = {report["validator"] for report in verdict["reports"] if report["role"] == "backer"}
     if verdict["decision"] != case.decision:
         yield f"the decision is {verdict['decision']}"
-    if case.data == "never" and verdict["reason"] != "unavailable":
-        yield f"the reason is {verdict['reason']}"
     if wronged := slashed - (liars if case.lie else set()):
         yield f"{sorted(wronged)} told the truth and are slashed"
     if case.lie and (escaped := backers - slashed):

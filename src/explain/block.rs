@@ -44,7 +44,7 @@ impl fmt::Display for Account {
         write!(
             f,
             "Shard {shard}, slot {slot}: {} after {} by this node's clock. {summary}",
-            word(step),
+            self.0.standing(),
             seconds(*age_us)
         )?;
         for moment in timeline {

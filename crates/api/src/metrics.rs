@@ -20,6 +20,7 @@ const EXECUTION_BUCKETS_S: [f64; 8] = [0.1, 0.25, 0.5, 1., 2.5, 5., 12., 30.];
 pub(crate) struct Totals {
     registry: Registry,
     disputes: IntCounter,
+    lapses: IntCounter,
     verdicts: IntCounterVec,
     slashes: IntCounter,
     alarms: IntCounterVec,
@@ -57,6 +58,10 @@ impl Default for Totals {
             disputes: counter("lattice_disputes_opened_total", "Disputes opened."),
             verdicts: family("lattice_verdicts_total", "Verdicts.", &["decision", "disputed"][..]),
             slashes: counter("lattice_slashes_total", "Validators slashed, once a verdict."),
+            lapses: counter(
+                "lattice_lapses_total",
+                "Blocks that lapsed without a verdict, since their data did not come.",
+            ),
             alarms: family("lattice_alarms_total", "Alarms raised.", &["kind"]),
             dispute_wait: histogram(
                 "lattice_dispute_duration_seconds",
@@ -98,6 +103,7 @@ impl Default for Totals {
 impl Totals {
     pub fn record(&self, me: ValidatorId, effects: &Effects) {
         self.disputes.inc_by(effects.opened.len() as u64);
+        self.lapses.inc_by(effects.lapsed.len() as u64);
         for verdict in &effects.verdicts {
             self.verdicts_that(verdict.decision, verdict.disputed).inc();
             self.slashes.inc_by(verdict.slashed.len() as u64);
@@ -167,6 +173,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_pending_entries", "Own and clients' entries that are not final yet.", whole(node.entries_pending)),
         ("lattice_open_blocks", "Blocks without a verdict.", whole(status.open_blocks as u64)),
         ("lattice_open_disputes", "Disputes without a verdict.", whole(status.open_disputes as u64)),
+        ("lattice_blocks_awaiting_data", "Open blocks that wait for their data.", whole(status.blocks_awaiting_data as u64)),
         ("lattice_pending_motions", "Motions that are not in force yet.", whole(status.pending_motions as u64)),
         ("lattice_validators", "Validators in the network.", whole(rules.validators.into())),
         ("lattice_shards", "Shards in the network, with those that are retired.", whole(rules.shards.into())),
@@ -186,7 +193,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_lane_queue_depth", "Duties waiting for the execution lane.", whole(lane.queue_depth)),
         ("lattice_lane_executions_total", "Blocks on which the lane began work.", whole(lane.executions)),
         ("lattice_lane_repeated_total", "Executions begun again for a doubtful measurement.", whole(lane.repeated)),
-        ("lattice_lane_withheld_total", "Blocks that the lane could not run.", whole(lane.withheld)),
+        ("lattice_lane_withheld_total", "Blocks that the lane could not run, or whose data was overdue.", whole(lane.withheld)),
         ("lattice_lane_checked_total", "Blocks that were run more than once.", whole(lane.checked)),
         ("lattice_lane_check_seconds_total", "Lane time spent on those checks.", Some(seconds(lane.check_us))),
         ("lattice_lane_guarded_total", "Guarded reports that the lane has signed in disputes.", whole(lane.guarded)),

@@ -1,4 +1,5 @@
-//! Why blocks wait or are turned away: they come faster than their verdicts, or their shard is held.
+//! Why blocks wait or are turned away: they come faster than their verdicts, their shard is held, or
+//! their data does not come.
 
 use lattice_ledger::{Ledger, OWN_PLACES};
 use std::time::Duration;
@@ -11,18 +12,42 @@ const LATELY: Duration = Duration::from_secs(15);
 /// The shards of which bad blocks hold half of the places or more (E1). More lanes would not help them.
 pub fn held_shards(ledger: &Ledger) -> impl Iterator<Item = u16> {
     let mut undisputed = vec![0; ledger.rules().shards.into()];
-    for open in ledger.open_blocks().filter(|open| open.dispute().is_none()) {
+    for open in ledger.moving_blocks().filter(|open| open.dispute().is_none()) {
         undisputed[usize::from(open.block.shard)] += 1;
     }
     let is_held = |&(shard, open): &(u16, usize)| {
-        open <= OWN_PLACES / 2 && ledger.used_places(shard) >= open + OWN_PLACES / 2
+        open <= OWN_PLACES / 2
+            && ledger.used_places(shard) >= open + OWN_PLACES / 2
+            && !ledger.is_held_up_by_data(shard)
     };
     (0..).zip(undisputed).filter(is_held).map(|(shard, _)| shard)
 }
 
+/// Whether the shard's own blocks are why it has no room.
+pub fn is_own_fault(ledger: &Ledger, shard: u16) -> bool {
+    ledger.is_held_up_by_data(shard) || held_shards(ledger).any(|held| held == shard)
+}
+
+/// Names the block that has waited for its data for longest, once that is long.
+fn missing_data(ledger: &Ledger) -> Option<String> {
+    let parked = ledger.open_blocks().filter(|open| open.waits_for_data());
+    let oldest = parked.clone().min_by_key(|open| open.logged_us)?;
+    let (block, waited_us) = (oldest.reference, ledger.now_us() - oldest.logged_us);
+    let others = match parked.count() - 1 {
+        0 => "",
+        more => &format!(", and {more} more wait for theirs"),
+    };
+    (waited_us > OLD_US).then(|| {
+        let (shard, slot, seconds) = (block.shard, block.slot, waited_us / 1_000_000);
+        format!(
+            "block {shard}/{slot} has waited {seconds} s for its data{others}: reach the producer"
+        )
+    })
+}
+
 /// `turned_away` is how long ago this node last answered `busy` to a shard that was not held.
 pub fn describe(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
-    let findings = [crowding(ledger, turned_away), holds(ledger)];
+    let findings = [crowding(ledger, turned_away), holds(ledger), missing_data(ledger)];
     findings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
 }
 
@@ -39,9 +64,9 @@ fn holds(ledger: &Ledger) -> Option<String> {
 
 fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
     const ADVICE: &str = "send fewer or shorter ones, or add lanes";
-    let undisputed = ledger.open_blocks().filter(|open| open.dispute().is_none());
-    let oldest = undisputed.min_by_key(|open| open.logged_us);
-    let oldest = oldest.filter(|open| open.logged_us + OLD_US < ledger.now_us()).map(|open| {
+    let undisputed = ledger.moving_blocks().filter(|open| open.dispute().is_none());
+    let oldest = undisputed.min_by_key(|open| open.submitted_us());
+    let oldest = oldest.filter(|open| ledger.age_us(open) > OLD_US).map(|open| {
         let (block, seconds) = (open.reference, (ledger.now_us() - open.logged_us) / 1_000_000);
         format!("block {}/{} has waited {seconds} s", block.shard, block.slot)
     });
@@ -50,7 +75,7 @@ fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
         ledger.full_shard().map(|shard| format!("shard {shard} has used up its own places")),
     ];
     if signs == [None, None] {
-        // A block can wait beside idle lanes, as when too few validators can get its data.
+        // A block can wait beside idle lanes, as when too few validators can run it.
         return oldest.map(|oldest| {
             format!("{oldest}, and `lattice explain` says what for: if many wait, {ADVICE}")
         });

@@ -1,8 +1,12 @@
 //! Works out a block's [`Progress`] from the ledger.
 
 use crate::{
+    history::History,
     pauses::Pauses,
-    wire::{Class, Milestone, Moment, Progress, STALLED_MS, Step, verdict_cause},
+    wire::{
+        Class, ErrorBody, ErrorCode, Milestone, Moment, Progress, STALLED_MS, Step, WaitsFor,
+        verdict_cause,
+    },
 };
 use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
 use lattice_node::Attendance;
@@ -65,6 +69,41 @@ fn seconds_left(ledger: &Ledger, until_us: u64) -> u64 {
     until_us.saturating_sub(ledger.now_us()).div_ceil(1_000_000)
 }
 
+fn lacking(open: &OpenBlock) -> Vec<ValidatorId> {
+    open.order.seats.ids().filter(|&id| open.vote(id) == Vote::Lacking).collect()
+}
+
+/// A sentence, or nothing.
+fn of_those_lacking(open: &OpenBlock) -> String {
+    match open.count_lacking() {
+        0 => String::new(),
+        count => format!(" Its data has yet to reach {count}."),
+    }
+}
+
+fn parked(ledger: &Ledger, open: &OpenBlock) -> Need {
+    let (need, awaits) = (undisputed(ledger, open), lacking(open));
+    let summary = format!(
+        "It waits for its data: {} validators say that they cannot get it, and keep trying. Check that \
+         its producer serves it. Otherwise it lapses in {} s without a verdict, and can be sent again.",
+        awaits.len(),
+        seconds_left(ledger, open.lapses_us().unwrap_or_default())
+    );
+    Need { awaits, summary, ..need }
+}
+
+impl History {
+    /// Fails if the slot's block has lapsed, and so is neither open nor final.
+    pub fn rule_out_lapse(&self, shard: u16, slot: u32) -> Result<(), ErrorBody> {
+        let Some(lapsed) = self.ledger().lapsed_block(shard, slot) else { return Ok(()) };
+        let waited_s = (lapsed.lapsed_us - lapsed.logged_us) / 1_000_000;
+        Err(ErrorCode::NotFound.because(format!(
+            "the block of shard {shard}, slot {slot} waited {waited_s} s for its data, and has lapsed \
+             without a verdict; serve its data, and send the same block again"
+        )))
+    }
+}
+
 fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
     let (step, helps): (_, fn(Vote) -> bool) = match open.phase {
         Phase::Backing => (Step::Backing, Vote::supports),
@@ -101,12 +140,13 @@ fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
     let unable = open.count_votes(|vote| vote == Vote::Unable);
     let lack = match unable {
         0 => "",
-        _ => &format!(" Another {unable} could not run it, as when its data does not come."),
+        _ => &format!(" Another {unable} could not run it."),
     };
     let summary = format!(
         "{wait} So far {quick} found it quick, {near} somewhat over the limit, and {} would not \
-         accept it.{lack}",
-        open.count_votes(Vote::is_cast) - quick - near - unable
+         accept it.{lack}{}",
+        open.count_votes(Vote::is_cast) - quick - near - unable,
+        of_those_lacking(open)
     );
     Need { step, has, needs, awaits, summary }
 }
@@ -128,8 +168,9 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     };
     let summary = format!(
         "Its dispute has {has} reports, and a quorum is {quorum}: {why}. It ends in {} s at \
-         the latest, not counting outages or time spent behind older disputes.",
-        seconds_left(ledger, dispute.deadline_us)
+         the latest, not counting outages or time spent behind older disputes.{}",
+        seconds_left(ledger, dispute.deadline_us),
+        of_those_lacking(open)
     );
     let is_missing = |&id: &ValidatorId| match open.vote(id) {
         Vote::Unable => false,
@@ -149,6 +190,7 @@ fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)])
 /// `stale_us` is the real time since the ledger's height became final.
 pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64) -> Progress {
     let Need { step, has, needs, awaits, summary } = match &open.phase {
+        _ if open.waits_for_data() => parked(ledger, open),
         Phase::Backing | Phase::Checking => undisputed(ledger, open),
         Phase::Disputed(dispute) => disputed(ledger, open, dispute),
     };
@@ -163,6 +205,7 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         slot: open.reference.slot,
         digest: open.reference.digest,
         step,
+        waits_for: open.waits_for_data().then_some(WaitsFor::Data),
         summary,
         age_us: pauses.between(open.logged_us, ledger.now_us()) + stale_us,
         unlogged_us: None,
@@ -217,6 +260,7 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         slot: verdict.slot,
         digest: verdict.digest,
         step: Step::Final,
+        waits_for: None,
         summary: verdict_cause(verdict).into(),
         age_us: pauses.between(verdict.logged_us, verdict.closed_us),
         unlogged_us: None,

@@ -317,6 +317,7 @@ impl Shared {
             verdict_count: header.verdict_count,
             missing_verdicts: self.node.archive().missing(),
             open_blocks: open.len(),
+            blocks_awaiting_data: open.clone().filter(|block| block.waits_for_data()).count(),
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),
             node: self.node.stats(),
             lane: self.lane.snapshot(),
@@ -386,6 +387,14 @@ impl Shared {
     }
 
     fn log(&self, height: u64, effects: &Effects) {
+        for block in &effects.lapsed {
+            tracing::warn!(
+                height,
+                shard = block.shard,
+                slot = block.slot,
+                "a block lapsed for lack of data"
+            );
+        }
         for block in &effects.opened {
             tracing::info!(height, shard = block.shard, slot = block.slot, "dispute opened");
         }

@@ -95,12 +95,7 @@ async fn a_shard_of_bad_blocks_is_held_which_is_no_overload_and_not_green() {
     let network = Network::ready().await;
     eventually(async || network.html("/").await.contains("status good").then_some(())).await;
     // Leaders admit only what the lanes have room for, so the last may get 503 at first.
-    let admit = async |slot| {
-        let body = serde_json::to_vec(&network.block(0, slot, 1)).unwrap();
-        let status = async || network.ask("POST", "/v1/blocks", body.clone()).await.0;
-        eventually(async || (status().await == 200).then_some(())).await;
-    };
-    join_all((0..OWN_PLACES as u32).map(admit)).await;
+    join_all((0..OWN_PLACES as u32).map(|slot| network.open(slot))).await;
     let warnings = async || network.client(0).status().await.unwrap().warnings.join("\n");
     eventually(async || (!warnings().await.contains("new blocks get 503")).then_some(())).await;
     join_all((0..OWN_PLACES as u32).map(|slot| network.refuse(slot))).await;
@@ -349,7 +344,24 @@ async fn a_seat_comes_and_goes_and_a_dispute_is_shown_by_the_set_that_judged_it(
 }
 
 #[tokio::test]
-async fn a_block_that_waits_for_its_data_is_not_shown_as_a_bad_one() {
+async fn a_block_that_waits_for_its_data_is_shown_so() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    for (id, said) in [(0, "Its data has yet to reach 1"), (1, "waiting for data")] {
+        eventually(async || network.client(id).progress(0, 1).await.ok()).await;
+        let lane = &network.members[usize::from(id)].lane;
+        lane.send(Output::Pass(block, PassCause::NoData)).await.unwrap();
+        eventually(async || network.page("/blocks/0/1").await.contains(said).then_some(())).await;
+    }
+    let said = ["2 validators say that they cannot get it", "it lapses in"];
+    assert_says(&network.page("/blocks/0/1").await, &said, &["rejected", "backers"]);
+    assert_says(&network.page("/blocks").await, &["waiting for data"], &[]);
+    assert_says(&network.html("/metrics").await, &["lattice_blocks_awaiting_data 1"], &[]);
+    assert_eq!(network.client(0).progress(0, 1).await.unwrap().awaits, [0, 1]);
+}
+
+#[tokio::test]
+async fn a_block_that_cannot_be_run_is_not_shown_as_a_bad_one() {
     let network = Network::ready().await;
     let block = network.open(1).await;
     let lack = async |id: u16| {

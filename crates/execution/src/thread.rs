@@ -27,6 +27,9 @@ pub trait Worker: Send {
     /// Called on the core thread with each new notarized ledger, and the plan for it.
     fn observe(&mut self, ledger: &Ledger, planner: &Planner);
 
+    /// Its validator has lost its seat, so no further ledger may come.
+    fn leave(&mut self) {}
+
     /// What the node tells the network.
     fn lanes(&self) -> LaneCount {
         LaneCount::ONE

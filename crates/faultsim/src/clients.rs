@@ -23,6 +23,8 @@ pub struct Made {
     pub at: Millis,
     /// For one of the last blocks.
     pub kind: Option<Kind>,
+    /// No quorum can get its data, so it is owed no verdict (P5).
+    pub is_withheld: bool,
 }
 
 struct Unlogged {
@@ -80,7 +82,8 @@ impl Clients {
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
                 let block = sim::block(&planned, &self.script);
                 tracing::debug!(ms = now, ?planned, "made");
-                self.made.push(Made { block: block.reference(), at: now, kind });
+                let is_withheld = self.script.is_withheld(&planned);
+                self.made.push(Made { block: block.reference(), at: now, kind, is_withheld });
                 self.unlogged.push(Unlogged::new(keys, block, now));
             }
         }

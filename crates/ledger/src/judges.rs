@@ -37,13 +37,14 @@ impl OpenBlock {
     /// The newcomers may be needed, and have yet to run it.
     fn await_newcomers(&mut self, rules: &Rules, now_us: u64) {
         self.answered_us = now_us;
+        let submitted_us = self.submitted_us();
         if let Phase::Disputed(dispute) = &mut self.phase {
             dispute.decided_us = None;
             if dispute.quorum_us.is_some() {
                 // A whole window would also be one more for liars who look alive and never report.
                 dispute.deadline_us = dispute.deadline_us.max(now_us + PATIENCE_US);
             } else {
-                dispute.due_us = closing::due_us(rules, self.logged_us, now_us);
+                dispute.due_us = closing::due_us(rules, submitted_us, now_us);
                 dispute.deadline_us = now_us + rules.window_us;
             }
         }

@@ -39,8 +39,8 @@ pub enum Wait {
     Rounds,
     /// W9: the plan, before everyone runs it.
     Plan,
-    /// Its data, before a lane says that it cannot run it.
-    Data,
+    /// An executor's errors to end, before a lane says that it cannot run it.
+    Errors,
 }
 
 impl Wait {
@@ -63,17 +63,17 @@ impl Wait {
             Self::Seats => 38 * SECOND_US,
             Self::Rounds => MINUTE_US - DUE_AGE_US + for_a_round_us,
             Self::Plan => 25 * SECOND_US,
-            // Passes reject a good block, so its data has 15 s however slow heights are.
-            Self::Data => for_a_round_us.clamp(30 * SECOND_US, 45 * SECOND_US),
+            // Passes reject a good block, so its tries have 15 s however slow heights are.
+            Self::Errors => for_a_round_us.clamp(30 * SECOND_US, 45 * SECOND_US),
         };
         MINUTE_US.saturating_sub(age_us + kept_us)
     }
 }
 
 impl Ledger {
-    /// The log time since the block was logged.
+    /// The log time since the block was logged, less the spells for which it was parked.
     pub fn age_us(&self, open: &OpenBlock) -> u64 {
-        self.now_us - open.logged_us
+        self.now_us - open.submitted_us()
     }
 }
 
@@ -96,7 +96,7 @@ mod tests {
         [
             ("liars draw a slash out", all(Reports).max(all(Objection)).max(all(FirstSlash))),
             ("late backers", all(Backers) + height_us + objection + answer(rules.depth_us)),
-            ("late data", all(Data) + good),
+            ("errors that end late", all(Errors) + good),
             ("silent seats, and a false objection", all(Seats) + slandered),
             ("a wrong plan", all(Plan) + answer(near_limit_us(&rules))),
             ("silent seats, and a tie", all(Seats) + objection + PATIENCE_US),
@@ -118,7 +118,7 @@ mod tests {
             [
                 ("liars draw a slash out", 10_000),
                 ("late backers", 4300),
-                ("late data", 5400),
+                ("errors that end late", 5400),
                 ("silent seats, and a false objection", 2800),
                 ("a wrong plan", 2700),
                 ("silent seats, and a tie", 2400),

@@ -27,7 +27,7 @@ impl Ledger {
             Rules::slowest_answer_us(run_us.min(BLOCK_LIFE_US))
         };
         let wait_us = if is_worth_it { PATIENCE_US.max(longest_us()) } else { PATIENCE_US };
-        let age_us = classed_us - open.logged_us;
+        let age_us = classed_us - open.submitted_us();
         // A block that is late already gains nothing from haste.
         let left_us = match age_us < MINUTE_US {
             true => Wait::Objection.time_left_us(age_us, self.closing(open).step_us),

@@ -46,8 +46,8 @@ impl Round<'_> {
     /// oldest block in such a queue is only twice as old as the median.
     fn is_left_behind(&self, open: &OpenBlock) -> bool {
         let age_us = self.ledger.age_us(open);
-        let old = self.blocks.iter().filter(|it| 3 * self.ledger.age_us(it) > age_us);
-        let waiting = self.blocks.len() - self.disputes;
-        old.filter(|it| it.dispute().is_none()).count() <= (waiting / 2).max(FEW_BLOCKS)
+        let waiting = self.ledger.moving_blocks().filter(|it| it.dispute().is_none());
+        let old = waiting.clone().filter(|it| 3 * self.ledger.age_us(it) > age_us);
+        old.count() <= (waiting.count() / 2).max(FEW_BLOCKS)
     }
 }

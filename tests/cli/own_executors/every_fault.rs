@@ -116,9 +116,23 @@ impl Network {
         String::from_iter(lists).split_whitespace().map(|id| id.parse().unwrap()).collect()
     }
 
+    /// The block is seen to wait for its data, and gets no verdict.
+    fn assert_parks(&self, shard: u16, slot: u32, kind: u8) {
+        let (salt, node) = (salt(shard, slot, kind), slot % 4);
+        let words =
+            format!("submit --key s{shard}.key --slot {slot} --salt {salt} --units 5000000");
+        let output = self.ask(node, &format!("{words} --timeout 45s"));
+        assert_eq!(output.status.code(), Some(3), "{shard}/{slot}: {output:?}");
+        let account = self.ask(node, &format!("explain {shard}/{slot}"));
+        assert!(
+            String::from_utf8_lossy(&account.stdout).contains("waiting for data"),
+            "{account:?}"
+        );
+    }
+
     /// Whether the block is accepted. It has its verdict within the minute, and that slashes no one.
     fn accepts(&self, shard: u16, slot: u32, kind: u8) -> bool {
-        let (salt, began) = (format!("{kind:02x}{shard:02}{slot:060}"), Instant::now());
+        let (salt, began) = (salt(shard, slot, kind), Instant::now());
         let words =
             format!("submit --key s{shard}.key --slot {slot} --salt {salt} --units 5000000 --json");
         let output = self.ask(slot % 4, &words);
@@ -127,6 +141,10 @@ impl Network {
         assert_eq!(verdict["slashed"], Value::Array(Vec::new()), "{shard}/{slot}: {output:?}");
         verdict["decision"] == "accept"
     }
+}
+
+fn salt(shard: u16, slot: u32, kind: u8) -> String {
+    format!("{kind:02x}{shard:02}{slot:060}")
 }
 
 fn within_a_minute(what: &str, holds: impl Fn() -> bool) {
@@ -164,6 +182,9 @@ fn try_out(method: &str, way: &str, seed: u64) {
             scope.spawn(move || {
                 thread::sleep(after);
                 let is_good = kind == GOOD || !is_deadly;
+                if !is_good && method == "fetch" {
+                    return network.assert_parks(shard, slot, kind);
+                }
                 assert_eq!(
                     network.accepts(shard, slot, kind),
                     is_good,

@@ -105,7 +105,7 @@ pub async fn list_open_blocks(
     params(("shard" = u16, Path), ("slot" = u32, Path), CurrentQuery),
     responses(
         (status = 200, description = "Open or final", body = Progress),
-        (status = 404, description = "`not-found`: it is not in the log", body = ErrorBody),
+        (status = 404, description = "`not-found`: it is not in the log, or has lapsed", body = ErrorBody),
     ),
 )]
 pub async fn get_progress(
@@ -115,6 +115,7 @@ pub async fn get_progress(
 ) -> Result<Json<Progress>, ErrorBody> {
     query.wait(&api).await?;
     let history = api.history_that(|it| matches!(it.find(shard, slot), Ok(Some(_))))?;
+    history.rule_out_lapse(shard, slot)?;
     Ok(Json(match history.ledger().open_block(shard, slot) {
         Some(open) => api.progress_of_open(&history, open),
         None => api.progress_of_verdict(&history.verdict_of_logged(shard, slot)?),

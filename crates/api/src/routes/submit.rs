@@ -8,7 +8,7 @@ use crate::{
     history::{History, Proved},
     overload,
     state::Api,
-    wire::{ErrorBody, ErrorCode, Outcome, Receipt},
+    wire::{ErrorBody, ErrorCode, Outcome, Receipt, WaitsFor},
 };
 use axum::{
     Json,
@@ -16,7 +16,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use lattice_ledger::{Admissibility, Refusal};
+use lattice_ledger::{Admissibility, OpenBlock, Refusal};
 use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
 use tokio::time::{Instant, timeout_at};
@@ -26,8 +26,8 @@ type Answer = Result<Receipt, ErrorBody>;
 /// Submit a block, signed by its shard's producer
 #[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Block>,
     responses(
-        (status = 200, description = "`counted` or `repeat`", body = Receipt),
-        (status = 202, description = "`pending`: send it again", body = Receipt),
+        (status = 200, description = "`counted` or `repeat`: it will get a verdict", body = Receipt),
+        (status = 202, description = "`pending`: send it again. With `\"waits_for\": \"data\"` it is in the log, but may lapse", body = Receipt),
         (status = 403, description = "`bad-signature`", body = ErrorBody),
         (status = 409, description = "`slot-taken`: another block has this shard and slot", body = ErrorBody),
         (status = 422, description = "`refused` by the ledger", body = ErrorBody),
@@ -38,9 +38,13 @@ pub async fn submit_block(
     _: Query<NoKeys>,
     Submission(block): Submission<Signed<Block>>,
 ) -> Result<Receipt, ErrorBody> {
-    let answer = confirmed(&api, |deadline| take_block(&api, block, deadline)).await;
+    let attempt = async |deadline| {
+        let receipt = take_block(&api, block, deadline).await?;
+        once_sure_of_a_verdict(&api, receipt, deadline).await
+    };
+    let answer = confirmed(&api, attempt).await;
     if answer.as_ref().is_err_and(|error| error.code == ErrorCode::Busy)
-        && overload::held_shards(&api.node.settled().ledger).all(|it| it != block.message.shard)
+        && !overload::is_own_fault(&api.node.settled().ledger, block.message.shard)
     {
         api.note_turned_away();
     }
@@ -96,6 +100,25 @@ async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answ
         None => settle(api, history, entry, deadline).await?,
     };
     receipt(block, admissibility)
+}
+
+/// B9: a block may lapse until it has a class or a dispute, and a 200 would promise its verdict.
+async fn once_sure_of_a_verdict(api: &Api, receipt: Receipt, deadline: Instant) -> Answer {
+    let block @ BlockRef { shard, slot, .. } = receipt.block;
+    if receipt.status == Outcome::Pending {
+        return Ok(receipt);
+    }
+    let may_lapse = |it: &History| it.ledger().open_block(shard, slot).map(OpenBlock::may_lapse);
+    _ = timeout_at(deadline, shown(api, |history| may_lapse(history) != Some(true))).await;
+    let history = History::of(&api.node);
+    // The node may know of a verdict that it has yet to fetch, but one request more will find that.
+    let is_sure = match may_lapse(&history) {
+        Some(may_lapse) => !may_lapse,
+        None => history.find(shard, slot)?.is_some(),
+    };
+    let has_lapsed = history.ledger().lapsed_block(shard, slot).is_some();
+    let waits_for = (may_lapse(&history).is_some() || has_lapsed).then_some(WaitsFor::Data);
+    Ok(if is_sure { receipt } else { Receipt { waits_for, ..Receipt::pending(block) } })
 }
 
 async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> Answer {
@@ -240,7 +263,9 @@ fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Rece
         Some(Admissibility::Refused(refusal)) => {
             let code = match refusal {
                 Refusal::OtherBlock => ErrorCode::SlotTaken,
-                Refusal::ShardBusy | Refusal::ShardInDebt => ErrorCode::Busy,
+                Refusal::ShardBusy | Refusal::ShardInDebt | Refusal::ShardLacksData => {
+                    ErrorCode::Busy
+                }
                 _ => ErrorCode::Refused,
             };
             return Err(fail(code, &refusal));

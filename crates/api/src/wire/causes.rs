@@ -18,7 +18,7 @@ pub fn alarm_cause(kind: AlarmKind) -> &'static str {
         }
         AlarmKind::BadBlockFlood => "Backers were refusing the blocks of several shards at once.",
         AlarmKind::BadProducer => {
-            "The shard's producer sent a block that validators would not back, or could not run."
+            "The shard's producer sent a block that validators would not back or could not run, or whose data did not come."
         }
         AlarmKind::Unchecked => "The block had no new answer for five minutes.",
     }

@@ -1,5 +1,6 @@
 //! Where a block stands, and what it waits or waited for.
 
+use super::WaitsFor;
 use lattice_protocol::{Digest, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -29,7 +30,7 @@ pub enum Milestone {
 pub enum Class {
     /// Valid, and quick enough.
     Short,
-    /// Invalid, too long, or not to be had.
+    /// Invalid, too long, or not to be run.
     Bad,
 }
 
@@ -59,6 +60,10 @@ pub struct Progress {
     #[schema(value_type = String)]
     pub digest: Digest,
     pub step: Step,
+    /// `data` while it can get no further without that, and otherwise absent. It then `awaits` those who lack the data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub waits_for: Option<WaitsFor>,
     /// What it waits for, or how it ended, in sentences for people.
     pub summary: String,
     /// The real time from its logging until now, or until its verdict.
@@ -97,6 +102,11 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Its step in a few words for people.
+    pub fn standing(&self) -> String {
+        self.waits_for.map_or(super::word(&self.step), |_| "waiting for data".into())
+    }
+
     /// Adds the wait before logging, if that is known, to a time that counts from logging.
     pub fn since_sent_us(&self, since_logged_us: u64) -> u64 {
         self.unlogged_us.unwrap_or(0).saturating_add(since_logged_us)

@@ -131,6 +131,13 @@ pub struct OpenBlock {
     /// Votes so far, passes included.
     #[serde(default)]
     pub vote_count: usize,
+    /// Those who say that they wait for its data. That is no vote.
+    #[serde(default)]
+    pub lacking_count: usize,
+    /// `data` if it can get no further without them, and otherwise absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub waits_for: Option<super::WaitsFor>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -256,6 +263,8 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             deadline_us: open.dispute().map(|dispute| dispute.deadline_us),
             report_count: open.evidence.len(),
             vote_count: open.count_votes(Vote::is_cast),
+            lacking_count: open.count_lacking(),
+            waits_for: open.waits_for_data().then_some(super::WaitsFor::Data),
         }
     }
 }

@@ -110,6 +110,9 @@ pub struct Status {
     pub missing_verdicts: u64,
     pub open_blocks: usize,
     pub open_disputes: usize,
+    /// The open blocks that wait for their data.
+    #[serde(default)]
+    pub blocks_awaiting_data: usize,
     pub node: Stats,
     /// For all `lanes` together, since the process started. It counts blocks begun (`executions`), run
     /// more than once (`checked`), `withheld` and `misexecuted`, tries `repeated` after an error, and

@@ -1,6 +1,6 @@
 //! The event stream.
 
-use crate::network::{Network, eventually, reading};
+use crate::network::{Network, reading};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lattice_api::{
     client::{Events, FIRST_EVENT_ID},
@@ -115,9 +115,6 @@ async fn a_replay_of_many_steps_has_every_verdict_once_and_then_follows() {
     let network = Network::ready().await;
     let count = EVENT_STEP_VERDICTS as u32 + 8;
     let decide = async |slot| {
-        let signed = network.block(0, slot, 1);
-        // A shard takes only a few blocks at once.
-        eventually(async || network.client(0).submit_block(&signed).await.ok()).await;
         let block = network.open(slot).await;
         let [_, checker] = network.back(block, 300).await;
         network.count(checker, block, reading(Finding::Valid, 300)).await;

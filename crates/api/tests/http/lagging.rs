@@ -4,7 +4,7 @@ use crate::network::{Network, SEED, eventually, reading};
 use futures::{StreamExt, future::join_all};
 use lattice_api::{
     client::{Client, ClientError},
-    wire::{ErrorCode, Health, Outcome, Step},
+    wire::{ErrorCode, Health, Outcome, Receipt, Step, WaitsFor},
 };
 use lattice_protocol::{
     Approval, Block, Change, Entry, Finding, Motion, Petition, Secret, Signed, Succession,
@@ -39,8 +39,16 @@ async fn petition(network: &Network, petition: &Petition) -> Answer {
     last_word(async || Ok(network.client(0).petition(petition).await?.status)).await
 }
 
-async fn submit(network: &Network, block: &Signed<Block>) -> Answer {
-    last_word(async || Ok(network.client(0).submit_block(block).await?.status)).await
+/// The same for a block, which no lane runs here. It is `Pending` only once it is in the log.
+async fn submit(client: &Client, block: &Signed<Block>) -> Answer {
+    eventually(async || match client.submit_block(block).await {
+        Ok(Receipt { status: Outcome::Pending, waits_for, .. }) => {
+            (waits_for == Some(WaitsFor::Data)).then_some(Ok(Outcome::Pending))
+        }
+        Err(error) if error.is_transient() => None,
+        answer => Some(answer.map(|it| it.status).map_err(code)),
+    })
+    .await
 }
 
 fn motion(network: &Network, validator: u16, serial: u32, change: Change) -> (Motion, Petition) {
@@ -112,7 +120,7 @@ async fn a_node_that_is_cut_off_refuses_nothing_that_the_others_would_take() {
     assert_eq!(answers, (unsure, unsure, unsure, Ok(Outcome::Pending)));
 
     network.cut_off(CUT_OFF, false);
-    let taken = last_word(async || Ok(stale.submit_block(&block).await?.status)).await;
+    let taken = submit(stale, &block).await;
     assert!(taken.is_ok(), "{taken:?}");
 }
 
@@ -138,7 +146,7 @@ async fn nor_does_one_whose_heights_keep_arriving_late() {
 
     network.delay(CUT_OFF, 500);
     let forged = Signed { signature: network.block(0, 2, 1).signature, ..network.block(0, 1, 1) };
-    let refused = last_word(async || Ok(stale.submit_block(&forged).await?.status)).await;
+    let refused = submit(stale, &forged).await;
     assert_eq!(refused, Err(Some(ErrorCode::BadSignature)));
 }
 
@@ -162,13 +170,13 @@ async fn what_is_in_the_log_is_a_repeat_after_its_key_has_been_replaced() {
 
     let forbidden = Err(Some(ErrorCode::BadSignature));
     assert_eq!(petition(&network, &rotation).await, Ok(Outcome::Repeat));
-    for slot in [1, 5] {
+    for (slot, status) in [(1, Outcome::Repeat), (5, Outcome::Pending)] {
         let block = network.block(0, slot, 1);
-        assert_eq!(submit(&network, &block).await, Ok(Outcome::Repeat), "{slot}");
+        assert_eq!(submit(network.client(0), &block).await, Ok(status), "{slot}");
         let forged = Signed { signature: network.block(0, 9, 1).signature, ..block };
-        assert_eq!(submit(&network, &forged).await, forbidden);
+        assert_eq!(submit(network.client(0), &forged).await, forbidden);
     }
-    assert_eq!(submit(&network, &network.block(0, 9, 1)).await, forbidden);
+    assert_eq!(submit(network.client(0), &network.block(0, 9, 1)).await, forbidden);
 
     let report = async |validator, block| {
         let report = network.report(validator, block, reading(Finding::Valid, 300));
@@ -266,7 +274,7 @@ async fn a_block_can_be_read_as_soon_as_it_has_counted() {
             tokio::spawn(lattice_api::serve(listener, router));
             for block in blocks {
                 sending.send(()).unwrap();
-                last_word(async || Ok(client.submit_block(&block).await?.status)).await.unwrap();
+                submit(&client, &block).await.unwrap();
                 client.progress(block.message.shard, block.message.slot).await.unwrap();
             }
         })

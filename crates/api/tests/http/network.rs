@@ -327,12 +327,22 @@ impl Network {
 
     /// Logs a new block of shard 0.
     pub async fn open(&self, slot: u32) -> BlockRef {
-        let block = self.block(0, slot, 1);
-        let receipt = eventually(async || {
-            let receipt = self.client(0).submit_block(&block).await.unwrap();
-            (receipt.status != Outcome::Pending).then_some(receipt)
-        });
-        receipt.await.block
+        self.log(&self.block(0, slot, 1)).await
+    }
+
+    /// Sends it until node 0 has it in the log. Its receipt would wait for its class.
+    pub async fn log(&self, signed: &Signed<Block>) -> BlockRef {
+        let block @ BlockRef { shard, slot, .. } = signed.message.reference();
+        let send = async || {
+            let receipt = self.client(0).submit_block(signed).await;
+            receipt.ok().filter(|it| it.status != Outcome::Pending).map(drop)
+        };
+        let find =
+            async || self.members[0].handle.settled().ledger.open_block(shard, slot).map(drop);
+        tokio::select! {
+            () = eventually(send) => block,
+            () = eventually(find) => block,
+        }
     }
 
     /// Has a report counted, through node 0.

@@ -4,21 +4,12 @@ use crate::network::{Network, eventually, reading};
 use futures::{StreamExt, TryStreamExt};
 use lattice_api::{
     client::{Events, FIRST_EVENT_ID},
-    wire::{ErrorCode, Event, Outcome},
+    wire::{ErrorCode, Event},
 };
 use lattice_protocol::Finding;
 
 async fn decide(network: &Network, shard: u16, slot: u32) {
-    let signed = network.block(shard, slot, 1);
-    let logged = async || {
-        network
-            .client(0)
-            .submit_block(&signed)
-            .await
-            .ok()
-            .filter(|it| it.status != Outcome::Pending)
-    };
-    let block = eventually(logged).await.block;
+    let block = network.log(&network.block(shard, slot, 1)).await;
     let [_, checker] = network.back(block, 300).await;
     network.count(checker, block, reading(Finding::Valid, 300)).await;
     network.verdict(0, block).await;

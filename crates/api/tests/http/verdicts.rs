@@ -1,7 +1,7 @@
 //! Receipts and verdicts.
 
 use crate::network::{Network, VALIDATORS, eventually, reading};
-use lattice_api::wire::{ErrorCode, Outcome, Phase, Receipt, VerdictSummary};
+use lattice_api::wire::{ErrorCode, Outcome, Phase, Receipt, VerdictSummary, WaitsFor};
 use lattice_protocol::{Decision, Finding};
 
 #[tokio::test]
@@ -15,12 +15,18 @@ async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywher
         let refusal = client.submit_block(&rival).await.unwrap_err();
         assert_eq!(refusal.code(), Some(ErrorCode::SlotTaken));
     };
-    assert_eq!(network.client(0).submit_block(&signed).await.unwrap().status, Outcome::Counted);
-    slot_is_held(0).await;
-    assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
-
-    let [backer, checker] = network.back(block, 300).await;
-    network.count(checker, block, reading(Finding::Valid, 300)).await;
+    let vote = async {
+        let [backer, checker] = network.back(block, 300).await;
+        let refusal = network.client(0).submit_block(&rival).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::SlotTaken));
+        assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
+        network.count(checker, block, reading(Finding::Valid, 300)).await;
+        [backer, checker]
+    };
+    let sent = async || network.client(0).submit_block(&signed).await.unwrap();
+    let (receipt, [backer, checker]) = tokio::join!(sent(), vote);
+    // On a busy host the votes can take longer than a request waits.
+    assert!(receipt.status == Outcome::Counted || receipt.waits_for.is_some(), "{receipt:?}");
     let verdict = network.verdict(0, block).await.verdict;
     assert_eq!((verdict.decision, verdict.disputed), (Decision::Accept, false));
     for node in 0..VALIDATORS {
@@ -108,6 +114,20 @@ async fn a_copy_that_waits_while_its_report_closes_the_dispute_is_a_repeat_and_n
     assert_eq!(network.verdict(0, block).await.verdict.reports[3].report(block), report);
     assert!(statuses.contains(&Outcome::Repeat), "{statuses:?}");
     assert!(!statuses.contains(&Outcome::Late), "{statuses:?}");
+}
+
+#[tokio::test]
+async fn a_block_gets_no_200_while_it_may_lapse() {
+    let network = Network::ready().await;
+    let (signed, block) = (network.block(0, 1, 1), network.open(1).await);
+    let send =
+        async || network.ask("POST", "/v1/blocks", serde_json::to_vec(&signed).unwrap()).await;
+    let (status, receipt) = send().await;
+    let expected = Receipt { waits_for: Some(WaitsFor::Data), ..Receipt::pending(block) };
+    assert_eq!((status, serde_json::from_str(&receipt).unwrap()), (202, expected));
+    network.dispute(1, 300).await;
+    assert_eq!(network.client(0).verdict(0, 1).await.unwrap(), None);
+    assert_eq!(send().await.0, 200);
 }
 
 #[tokio::test]

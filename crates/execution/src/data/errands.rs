@@ -6,7 +6,6 @@ mod tests;
 use super::{
     call::{CANCELLED, Call, Cancel, GRACE, Outcome, Subject},
     health::{Health, JAMMED},
-    need::Progress,
     process::{CallId, LONGEST_SILENCE, Request},
     triage::Triage,
 };
@@ -15,14 +14,11 @@ use std::{collections::BTreeMap, time::Duration};
 /// After a jam, each group of calls has this long to queue for a lock before the next begins.
 const HEAD_START: Duration = Duration::from_secs(1);
 
-type Tell = Box<dyn Fn(Progress) + Send>;
-
 /// A call, and its ties to whoever wants it made.
 pub(super) struct Errand {
     pub subject: Subject,
     pub call: Call,
     pub cancel: Cancel,
-    pub tell: Tell,
     pub then: Box<dyn FnOnce(Outcome) + Send>,
 }
 
@@ -55,8 +51,6 @@ pub(super) struct Errands {
     now: Duration,
     waiting: Vec<Errand>,
     made: BTreeMap<CallId, Made>,
-    /// Fetches that have been given up as stuck, and when each began.
-    stragglers: BTreeMap<CallId, (Tell, Duration)>,
     latest_id: CallId,
     triage: Triage,
     health: Health,
@@ -70,7 +64,6 @@ impl Errands {
         // A release that was put off must not delete what is wanted again.
         let release = Subject { block: None, ..errand.subject };
         self.answer_waiting(|it| (it.subject == release).then_some(Ok(Vec::new())));
-        (errand.tell)(Progress::HeldUp);
         self.triage.add(errand.subject);
         self.waiting.push(errand);
     }
@@ -117,9 +110,6 @@ impl Errands {
         if let Some(subject) = subject.or(self.health.note_return(id)) {
             self.health.note_outcome(self.now, subject, &outcome);
         }
-        if let (Some((tell, began)), Ok(())) = (self.stragglers.remove(&id), &outcome) {
-            tell(Progress::Returned { took_us: (self.now - began).as_micros() as u64 });
-        }
         if let Some(made) = made {
             self.answer(made.errand, outcome.map(|()| Vec::new()));
         }
@@ -136,11 +126,9 @@ impl Errands {
             return Err("it begins no call");
         }
         let is_stuck = |_: &_, it: &mut Made| it.is_stuck(now);
-        for (id, mut made) in Vec::from_iter(self.made.extract_if(.., is_stuck)) {
+        for (id, made) in Vec::from_iter(self.made.extract_if(.., is_stuck)) {
             let (is_asleep, hang) = (made.thread.is_none_or(&is_asleep), made.errand.call.hang());
             self.health.note_stuck(now, id, made.errand.subject, is_asleep);
-            let tell = std::mem::replace(&mut made.errand.tell, Box::new(drop));
-            self.stragglers.insert(id, (tell, made.began));
             self.answer(made.errand, Err(hang));
         }
         let blocked_for = |it: &Made| it.thread.map_or(Duration::ZERO, |_| now - it.began);
@@ -171,7 +159,6 @@ impl Errands {
         for errand in self.waiting.extract_if(.., |it| admitted.contains(&it.subject)) {
             self.latest_id += 1;
             requests.push(Request::Make(self.latest_id, errand.call.clone()));
-            (errand.tell)(Progress::Asked);
             let made = Made { errand, began: now, has_begun: false, thread: None, cancelled: None };
             self.made.insert(self.latest_id, made);
         }
@@ -181,7 +168,6 @@ impl Errands {
     /// The process has ended by itself, or has been replaced.
     pub fn note_end(&mut self, has_died: bool) {
         let lost = std::mem::take(&mut self.made);
-        self.stragglers.clear();
         if has_died {
             self.jammer = None;
             let at_work = || lost.values().filter(|it| it.thread.is_some());
@@ -190,12 +176,6 @@ impl Errands {
             self.triage.strike(culprit);
         }
         self.triage.note_end();
-        for Made { errand, .. } in lost.into_values() {
-            // The tries of a block that is to blame do count.
-            if !self.triage.is_banned(errand.subject) {
-                (errand.tell)(if self.jammer.is_some() { Progress::Freed } else { Progress::Lost });
-            }
-            self.waiting.push(errand);
-        }
+        self.waiting.extend(lost.into_values().map(|made| made.errand));
     }
 }

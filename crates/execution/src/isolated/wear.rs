@@ -1,7 +1,7 @@
 //! Whether an executor's errors may be its worker's fault, as when it has leaked its memory or files.
 //! They look like those of missing data, for which a new worker would only cost its start and its caches.
 
-use crate::{child::tells_of_a_shortage, job::DATA_DUE_US};
+use crate::{child::tells_of_a_shortage, job::ERRORS_DUE_US};
 use lattice_protocol::BlockRef;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -61,7 +61,7 @@ impl Wear {
 
     pub fn may_explain_errors(&self, age: Duration) -> bool {
         let is_sign = |it: &Failures| {
-            let have_lasted = age >= it.first_age + Duration::from_micros(DATA_DUE_US);
+            let have_lasted = age >= it.first_age + Duration::from_micros(ERRORS_DUE_US);
             it.tell_of_a_shortage || (it.blocks.len() >= MANY_BLOCKS && have_lasted)
         };
         (self.has_worked && self.failures.as_ref().is_some_and(is_sign))

@@ -6,7 +6,10 @@ use crate::{
 };
 use lattice_execution::{Fault, Loss, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Priority};
-use lattice_protocol::{Block, Decision, PassCause::Unavailable};
+use lattice_protocol::{
+    Block, Decision,
+    PassCause::{NoData, Unavailable},
+};
 
 #[test]
 fn a_block_whose_data_comes_late_is_answered_in_every_role() {
@@ -14,8 +17,8 @@ fn a_block_whose_data_comes_late_is_answered_in_every_role() {
         let duties = [Duty { logged_us: 60 * SECOND, ..duty(kind, 0, 300_000) }];
         let mut bench = Bench::with(&duties);
         bench.script().missing = vec![0];
-        assert_eq!(bench.wait(8 * SECOND, &duties), []);
-        assert_eq!(bench.script().begun.len(), 8);
+        assert_eq!(bench.wait(7 * SECOND, &duties), []);
+        assert_eq!(bench.script().begun.len(), 7);
         bench.script().missing.clear();
         assert!(matches!(bench.wait(2 * SECOND, &duties)[..], [Output::Reading(..)]));
         assert_eq!(bench.lane.figures().withheld, 0);
@@ -24,7 +27,7 @@ fn a_block_whose_data_comes_late_is_answered_in_every_role() {
 
 #[test]
 fn a_network_accepts_a_block_whose_data_comes_late_to_everyone() {
-    for (validators, late_s) in [(4, 8), (30, 20), (120, 8)] {
+    for (validators, late_s) in [(4, 8), (30, 20), (120, 8), (4, 120), (120, 120)] {
         let mut network = Network::of(&vec![Part::Takes(300); validators]);
         network.lanes.iter().for_each(|bench| bench.script().missing = vec![0]);
         assert!((0..2 * late_s).all(|_| network.height().is_none()));
@@ -44,15 +47,37 @@ fn other_blocks_run_while_one_waits() {
 }
 
 #[test]
-fn a_lane_passes_in_every_role_once_the_data_is_overdue_but_not_before_it_has_tried() {
+fn a_lane_says_in_every_role_that_it_lacks_the_data_and_never_gives_up() {
     for kind in [Back, Check, Dispute] {
-        for (logged_s, waits_s) in [(60, 30..33), (0, 1..3)] {
+        for (logged_s, waits_s) in [(60, 8..11), (0, 3..5)] {
             let duty = Duty { logged_us: logged_s * SECOND, ..duty(kind, 0, 300_000) };
             let mut bench = Bench::with(&[]);
             bench.script().missing = vec![0];
             let (waited_us, answer) = bench.answer(duty);
-            assert_eq!(answer, Output::Pass(duty.reference, Unavailable));
+            assert_eq!(answer, Output::Pass(duty.reference, NoData));
             assert!(waits_s.contains(&(waited_us / SECOND)), "{waited_us}");
+            assert!(bench.wait(280 * SECOND, &[duty]).iter().all(|&it| it == answer));
+            bench.script().missing.clear();
+            assert!(matches!(bench.wait(3 * SECOND, &[duty])[..], [Output::Reading(..)]));
+        }
+    }
+}
+
+/// The seconds until it passes.
+fn short_of_memory(bench: &mut Bench, duty: Duty) -> u64 {
+    bench.script().room = Some(0);
+    let (waited_us, answer) = bench.answer(duty);
+    assert_eq!(answer, Output::Pass(duty.reference, Unavailable));
+    waited_us / SECOND
+}
+
+#[test]
+fn a_lane_passes_in_every_role_for_lack_of_memory_but_not_before_it_has_tried() {
+    for kind in [Back, Check, Dispute] {
+        for (logged_s, waits_s) in [(60, 30..33), (0, 1..3)] {
+            let duty = Duty { logged_us: logged_s * SECOND, ..duty(kind, 0, 300_000) };
+            let mut bench = Bench::with(&[]);
+            assert!(waits_s.contains(&short_of_memory(&mut bench, duty)));
             let figures = bench.lane.figures();
             assert_eq!((figures.withheld, figures.fault), (1, None));
         }
@@ -60,13 +85,26 @@ fn a_lane_passes_in_every_role_once_the_data_is_overdue_but_not_before_it_has_tr
 }
 
 #[test]
-fn a_lost_batch_does_not_renew_the_wait_for_data() {
+fn a_lost_batch_does_not_renew_that_wait() {
     let logged_at = |s| Duty { logged_us: s * SECOND, ..duty(Back, 0, 300_000) };
     let mut bench = Bench::with(&[]);
-    bench.script().missing = vec![0];
+    bench.script().room = Some(0);
     assert_eq!(bench.wait(15 * SECOND, &[logged_at(60)]), []);
-    let (waited_us, _) = bench.answer(logged_at(75));
-    assert!((15..18).contains(&(waited_us / SECOND)), "{waited_us}");
+    assert!((15..18).contains(&short_of_memory(&mut bench, logged_at(75))));
+}
+
+#[test]
+fn a_block_that_waits_for_its_data_costs_no_other_its_run() {
+    let (lacking, other) = (duty(Check, 0, 300_000), Duty { rank: 9, ..duty(Check, 1, 900_000) });
+    let mut bench = Bench::with(&[]);
+    (bench.script().missing, bench.script().room) = (vec![0], Some(2));
+    bench.wait(10 * SECOND, &[lacking]);
+    for _ in 0..10 {
+        bench.now_us += 2 * SECOND;
+        bench.assign(&[lacking, other]);
+        bench.run_for(2);
+    }
+    assert_eq!(bench.script().begun.iter().filter(|&&slot| slot == 1).count(), 1);
 }
 
 #[test]
@@ -323,7 +361,7 @@ fn errors_are_shown_as_a_fault_once_they_have_cost_five_blocks_in_a_row() {
 }
 
 #[test]
-fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_overdue() {
+fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_at_once_when_overdue() {
     let [cut, other] =
         [0, 1].map(|slot| Duty { logged_us: 60 * SECOND, ..duty(Check, slot, 900_000) });
     let mut bench = Bench::with(&[cut, other]);
@@ -334,7 +372,7 @@ fn a_block_that_fails_late_in_its_run_is_retried_in_spare_time_and_once_when_ove
 
     bench.now_us += 30 * SECOND;
     bench.assign(&[cut, Duty { logged_us: 90 * SECOND, ..duty(Check, 2, 900_000) }]);
-    assert_eq!(bench.drain()[0], Output::Pass(cut.reference, Unavailable));
+    assert_eq!(bench.drain()[0], Output::Pass(cut.reference, NoData));
     assert_eq!(bench.script().begun, [0, 1, 0, 2]);
 }
 
@@ -396,7 +434,8 @@ fn a_lane_passes_on_nothing_until_a_new_worker_has_tried_however_long_that_takes
         let duties = [Duty { logged_us: logged_s * SECOND, ..duty(Check, 0, 300_000) }];
         let mut bench = Bench::with(&[]);
         bench.script().is_worn = true;
-        assert_eq!(bench.wait((13 + start_s) * SECOND, &duties), []);
+        let said = bench.wait((13 + start_s) * SECOND, &duties);
+        assert!(said.iter().all(|it| matches!(it, Output::Pass(_, NoData))), "{said:?}");
         assert!(std::mem::take(&mut bench.script().has_no_worker));
         assert!(matches!(bench.wait(SECOND, &duties)[..], [Output::Reading(..)]));
     }

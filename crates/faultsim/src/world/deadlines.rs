@@ -60,7 +60,7 @@ impl World<'_> {
     }
 
     fn undecided(&self) -> impl Iterator<Item = BlockRef> {
-        let made = self.clients.made.iter().map(|made| made.block);
+        let made = self.clients.made.iter().filter(|made| !made.is_withheld).map(|made| made.block);
         made.filter(|block| !self.history.decided.contains_key(block))
     }
 
@@ -95,7 +95,7 @@ impl World<'_> {
         let served = servers.map(|&index| self.readers[index].verdicts).min();
         let is_awaited = |made: &&Made| {
             let decided = self.history.decided.get(&made.block);
-            decided.is_none_or(|decided| Some(decided.sequence) >= served)
+            decided.map_or(!made.is_withheld, |decided| Some(decided.sequence) >= served)
         };
         let newest = self.clients.made.last().map_or(0, |made| made.at);
         let mut longest = debt.since(newest.max(self.swapped_at));
@@ -137,8 +137,9 @@ impl World<'_> {
     }
 
     fn has_recovered(&self) -> bool {
-        let blocks = self.clients.made.len() as u64;
+        let blocks = self.history.decided.len() as u64;
         self.clients.is_finished()
+            && self.undecided().next().is_none()
             && self.healed.iter().all(|&index| self.readers[index].verdicts == blocks)
             && self.all_take_part()
     }

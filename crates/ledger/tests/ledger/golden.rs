@@ -34,6 +34,8 @@ enum Truth {
     Invalid,
     /// Only the cartel vouches for it.
     Flood,
+    /// Only the cartel can run it.
+    Fatal,
     /// Only the cartel has its data.
     Withheld,
     /// No one answers.
@@ -52,6 +54,7 @@ fn truth(Block { shard, slot, .. }: Block) -> Truth {
     match lot(&[shard.into(), slot], 40) {
         _ if slot == 10 => Truth::Ignored,
         _ if slot == 11 => Truth::Borderline,
+        _ if slot == 12 && shard < 20 => Truth::Fatal,
         _ if slot == 12 => Truth::Withheld,
         _ if slot == 13 => Truth::Abandoned,
         0..20 if (60..70).contains(&slot) => Truth::Flood,
@@ -91,7 +94,8 @@ fn answer(rules: &Rules, open: &OpenBlock, validator: ValidatorId, height: u32) 
         Truth::Accused | Truth::Ignored if accuser(open) == Some(validator) => (timeout(), true),
         Truth::Borderline if accuser(open) == Some(validator) => (overrun(), true),
         Truth::Borderline => (valid(if backs { 1000 } else { 1700 }), false),
-        Truth::Withheld if !is_cartel => return Some(unable(validator, block)),
+        Truth::Fatal if !is_cartel => return Some(unable(validator, block)),
+        Truth::Withheld if !is_cartel => return Some(lacks(validator, block)),
         Truth::Flood if backs && !is_cartel => return Some(pass(validator, block)),
         Truth::Overlong | Truth::Flood if !backs && !is_cartel => (overrun(), false),
         Truth::Invalid if !backs => (reading(Finding::Invalid, honest_ms), false),
@@ -202,6 +206,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
         effects.verdicts.iter().for_each(|verdict| verdicts.push(verdict.leaf(), |_, _| {}));
         seen.extend(effects.alarms.iter().map(|alarm| format!("{:?}", alarm.kind)));
         seen.extend(effects.admissions.iter().map(|admissibility| format!("{admissibility:?}")));
+        seen.extend(effects.lapsed.iter().map(|_| "Lapsed".into()));
         seen.extend(ledger.offences().map(|offence| format!("{:?}", offence.kind)));
         seen.extend(
             ledger.validators().iter().flat_map(|v| v.benched).map(|b| format!("{:?}", b.cause)),
@@ -217,7 +222,7 @@ fn a_log_of_900_validators_gives_the_golden_digests() {
     assert_eq!(Vec::from_iter(ledger.seats().vacant()), [7, 900, 901]);
     let covered = "NoQuorum Inconclusive ReferenceAdrift BenchFull Overloaded Unchecked \
         BadProducer DoubleReport RefusedRatio Backer Witness Objector Refused Unavailable \
-        Disputed Refused(MayNotOpen) Refused(NoBand) Refused(OutsideBand)";
+        Disputed Refused(MayNotOpen) Refused(NoBand) Refused(OutsideBand) Lapsed";
     let missed: Vec<_> = covered.split(' ').filter(|&case| !seen.contains(case)).collect();
     assert_eq!(missed, [""; 0], "the log no longer meets these cases");
     if PROTOCOL_VERSION > LAST_RELEASED && std::env::var_os("UPDATE_GOLDEN").is_some() {

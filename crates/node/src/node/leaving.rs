@@ -87,6 +87,7 @@ impl Node {
         let before = std::mem::replace(&mut self.clients.handle.published().departure, departure);
         let is_news = |new: &Departure| before.is_none_or(|old| old.is_safe() != new.is_safe());
         departure.filter(is_news).inspect(|departure| tracing::warn!("{departure}"));
+        departure.inspect(|_| self.lane.worker.leave());
         if let Some(seat) = self.bequest.next_to_notify(seat.committee.seats(), now) {
             self.network.tell(Sender::unheard(seat), Word::Notice);
         }

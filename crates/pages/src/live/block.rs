@@ -19,7 +19,7 @@ use axum::{
 };
 use lattice_api::{
     Api, History, Path,
-    wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause, word},
+    wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause},
 };
 use lattice_ledger::{Ledger, OpenBlock, Vote};
 use lattice_protocol::{Alarm, Evidence, Rules, Verdict};
@@ -69,6 +69,7 @@ fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Conten
             format!("shard {shard} is retired and takes no blocks, and had none in slot {slot}");
         return Err(ErrorCode::NotFound.because(why));
     }
+    history.rule_out_lapse(shard, slot)?;
     let verdict = history.verdict_of_logged(shard, slot)?;
     let progress = api.progress_of_verdict(&verdict);
     Ok(Content::fixed(closed(history, &rules_of(history, &verdict)?, title, &verdict, &progress)))
@@ -80,10 +81,12 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
         ("Reports so far", block.evidence.len().to_string()),
         ("In the log for", duration(progress.age_us)),
     ];
+    let lacking = Some(block.count_lacking()).filter(|&count| count > 0);
+    facts.extend(lacking.map(|count| ("Waiting for its data", count.to_string())));
     facts.extend(progress.unlogged_us.map(|us| ("Wait before logging", duration(us))));
     html! {
         section {
-            h2 { (title) " " span.badge.warn { (word(&progress.step)) } }
+            h2 { (title) " " span.badge.warn { (progress.standing()) } }
             p #summary { (progress.summary) }
             (figures(&facts))
         }

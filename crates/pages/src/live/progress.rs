@@ -42,9 +42,9 @@ pub fn oldest(api: &Api, history: &History, shard: Option<u16>, count: usize) ->
                 tbody { @for it in open.iter().take(count).map(|it| api.progress_of_open(history, it)) {
                     tr data-key={(it.shard) "/" (it.slot)} {
                         td { (block_link(it.shard, it.slot)) }
-                        td title=(it.summary) { (word(&it.step)) }
+                        td title=(it.summary) { (it.standing()) }
                         td { (it.has.unwrap_or(0)) }
-                        td { @if it.step == Step::Backing && it.needs == 0 { "its tie broken" } @else { (it.needs) " more" } }
+                        td { @if it.waits_for.is_some() { "its data" } @else if it.step == Step::Backing && it.needs == 0 { "its tie broken" } @else { (it.needs) " more" } }
                         td.brief { (duration(it.age_us)) }
                     }
                 } }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod changes;
+mod data;
 mod seats;
 
 use super::{Promise::*, *};

@@ -1,6 +1,6 @@
 //! P5.
 
-use super::about;
+use super::{about, data::excused_s};
 use crate::{
     availability::{Availability, time_with_quorum},
     records::{BlockRecord, Records},
@@ -11,30 +11,33 @@ use std::ops::Range;
 /// How far the start of a fault, on any machine, may be from the client's idea of it.
 const FAULT_SLACK_S: f64 = 0.5;
 
-/// The longest time with a quorum from a block's submission to its verdict: what P5 limits.
+/// The longest time with a quorum and the data from a block's submission to its verdict: what P5 limits.
 pub fn longest_wait_s(records: &Records) -> Option<f64> {
     let outages = records.outages();
-    let waits = records.blocks.iter().map(|block| time_with_quorum(&outages, records.life(block)));
-    waits.reduce(f64::max)
+    records.blocks.iter().map(|block| wait_s(records, &outages, block)).reduce(f64::max)
+}
+
+fn wait_s(records: &Records, outages: &[Range<f64>], block: &BlockRecord) -> f64 {
+    time_with_quorum(outages, records.life(block)) - excused_s(records, block)
 }
 
 /// The longest time with a quorum from an outage's end to the verdict of a block that it held up.
 pub fn longest_wait_after_heal_s(records: &Records) -> Option<f64> {
     let outages = records.outages();
-    let wait_s = |block| {
+    let after_heal_s = |block| {
         let life = records.life(block);
         let heal_s =
             outages.iter().map(|outage| outage.end).find(|heal_s| life.contains(heal_s))?;
-        Some(time_with_quorum(&outages, heal_s..life.end))
+        Some(time_with_quorum(&outages, heal_s..life.end).min(wait_s(records, &outages, block)))
     };
-    records.blocks.iter().filter_map(wait_s).reduce(f64::max)
+    records.blocks.iter().filter_map(after_heal_s).reduce(f64::max)
 }
 
 pub fn late_or_guessed(records: &Records) -> Vec<String> {
     let (plan, end_s, excused) = (&records.plan, records.measurements.end_s, records.outages());
     let impossible = Availability::possible(plan).reseated(records.reseatings()).outages(end_s);
     let flaw = |block: &BlockRecord| {
-        let waited_s = time_with_quorum(&excused, records.life(block));
+        let waited_s = wait_s(records, &excused, block);
         let holds_whole_life = |outage: &Range<f64>| {
             outage.start + FAULT_SLACK_S < block.submitted_s
                 && block.final_s.is_some_and(|final_s| final_s < outage.end - FAULT_SLACK_S)

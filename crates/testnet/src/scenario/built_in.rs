@@ -66,6 +66,8 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "understated",
     "unpinned",
     "withheld-data",
+    "dead-store",
+    "false-no-data",
     "small-chaos",
     "small-changes",
     "small-resizing",

@@ -110,7 +110,7 @@ impl Story {
                 let subject = Subject { block: Some(block.reference()), salt: block.salt };
                 let call = Call::Fetch(block, Vec::new());
                 assert!(self.is_bad(&block) || !errands.triage.is_banned(subject), "{self:?}");
-                errands.add(Errand { subject, call, cancel, tell: Box::new(drop), then });
+                errands.add(Errand { subject, call, cancel, then });
             }
             if now == opens_at {
                 errands.note_opening(Duration::from_secs(self.opening_s));
@@ -328,7 +328,7 @@ fn fetch(errands: &mut Errands, shard: u16, slot: u32) -> (CallId, impl Sized + 
     let block = Block { shard, slot, units: 0, salt, result: salt };
     let (subject, call) =
         (Subject { block: Some(block.reference()), salt }, Call::Fetch(block, Vec::new()));
-    errands.add(Errand { subject, call, cancel, tell: Box::new(drop), then: Box::new(drop) });
+    errands.add(Errand { subject, call, cancel, then: Box::new(drop) });
     assert_eq!(errands.requests(|_| true).unwrap().len(), 1);
     (errands.latest_id, wish)
 }

@@ -1,0 +1,126 @@
+//! What is kept of blocks that have lapsed, until they are sent again (B9).
+//!
+//! A lapse must undo nothing that has been said. So a block comes back with all of that or not at all:
+//! the slot of one that is forgotten stays closed.
+
+use crate::OpenBlock;
+use lattice_protocol::{
+    BlockReading, BlockRef, Digest, Evidence, Reading, Report, Rules, Signed, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Of blocks, readings and reports, among all shards. That is at most about 3 MB.
+const MOST_KEPT: usize = 1 << 15;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapsed {
+    pub digest: Digest,
+    pub logged_us: u64,
+    pub lapsed_us: u64,
+    readings: BTreeMap<ValidatorId, Reading>,
+    evidence: Vec<Evidence>,
+    held: BTreeMap<ValidatorId, Signed<Report>>,
+}
+
+impl Lapsed {
+    pub(crate) fn of(open: &OpenBlock, now_us: u64) -> Self {
+        Self {
+            digest: open.reference.digest,
+            logged_us: open.logged_us,
+            lapsed_us: now_us,
+            readings: open.readings.clone(),
+            evidence: open.evidence.clone(),
+            held: open.held.clone(),
+        }
+    }
+
+    pub(crate) fn restore(self, rules: &Rules, open: &mut OpenBlock) {
+        let (block, now_us) = (open.reference, open.logged_us);
+        for (validator, reading) in self.readings {
+            open.note_reading(rules, &BlockReading { validator, block, reading }, now_us);
+        }
+        self.evidence.into_iter().for_each(|report| open.note_report(report, now_us));
+        open.held = self.held;
+    }
+
+    pub(crate) fn report_by(&self, validator: ValidatorId) -> Option<&Evidence> {
+        self.evidence.iter().find(|report| report.validator == validator)
+    }
+
+    pub(crate) fn holds_objection_by(&self, validator: ValidatorId) -> bool {
+        self.held.contains_key(&validator)
+    }
+
+    pub(crate) fn reporters(&self) -> impl Iterator<Item = ValidatorId> {
+        self.evidence.iter().map(|report| report.validator).chain(self.held.keys().copied())
+    }
+
+    fn size(&self) -> usize {
+        1 + self.readings.len() + self.evidence.len() + self.held.len()
+    }
+}
+
+/// By shard and slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LapsedBlocks(BTreeMap<(u16, u32), Lapsed>);
+
+impl LapsedBlocks {
+    pub fn get(&self, shard: u16, slot: u32) -> Option<&Lapsed> {
+        self.0.get(&(shard, slot))
+    }
+
+    pub fn take(&mut self, block: &BlockRef) -> Option<Lapsed> {
+        self.0.remove(&(block.shard, block.slot))
+    }
+
+    /// The shard that has most gives way, so no producer can push out another's.
+    pub fn keep(&mut self, block: &BlockRef, lapsed: Lapsed) {
+        self.0.insert((block.shard, block.slot), lapsed);
+        while let Some(shard) = self.shard_to_trim() {
+            let own = self.0.range((shard, 0)..=(shard, u32::MAX));
+            let (&oldest, _) = own.min_by_key(|(_, it)| it.lapsed_us).expect("it has most");
+            self.0.remove(&oldest);
+        }
+    }
+
+    fn shard_to_trim(&self) -> Option<u16> {
+        let mut sizes = BTreeMap::<u16, usize>::new();
+        for (&(shard, _), lapsed) in &self.0 {
+            *sizes.entry(shard).or_default() += lapsed.size();
+        }
+        let is_full = sizes.values().sum::<usize>() > MOST_KEPT;
+        sizes.into_iter().max_by_key(|&(_, size)| size).filter(|_| is_full).map(|(shard, _)| shard)
+    }
+
+    /// G6. A retired key's vote is dropped. Its report can neither count in another era, nor be erased.
+    pub fn retire_key(&mut self, validator: ValidatorId) {
+        self.0.retain(|_, lapsed| {
+            lapsed.readings.remove(&validator);
+            lapsed.reporters().all(|id| id != validator)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::Finding;
+
+    #[test]
+    fn the_shard_that_has_most_loses_its_oldest() {
+        let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
+        let mut blocks = LapsedBlocks::default();
+        let mut lapse = |shard, slot: u32, readers: ValidatorId| {
+            let (digest, evidence, held) = <_>::default();
+            let readings = (0..readers).map(|id| (id, reading)).collect();
+            let lapsed =
+                Lapsed { digest, logged_us: 0, lapsed_us: slot.into(), readings, evidence, held };
+            blocks.keep(&BlockRef { shard, slot, digest }, lapsed);
+        };
+        lapse(0, 0, 0);
+        (1..=100).for_each(|slot| lapse(1, slot, 1023));
+        let kept = Vec::from_iter(blocks.0.into_keys());
+        assert_eq!(kept, Vec::from_iter([(0, 0)].into_iter().chain((70..=100).map(|it| (1, it)))));
+    }
+}
