@@ -11,6 +11,7 @@ use axum::{
     Extension, Json,
     extract::State,
     http::{StatusCode, Uri},
+    response::{IntoResponse, Response},
     routing::{MethodRouter, post},
 };
 use lattice_api::{
@@ -20,6 +21,20 @@ use lattice_api::{
 use lattice_protocol::{BlockRef, Digest, Entry, Petition, Signed};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
+
+const ADVICE: &str = "a follower answers 200 only once a verdict proves it, and never to a motion or an \
+    approval. Take `hint` for the unproved answer, or send this to a validator";
+
+/// A 202, with a word for the author of a program that waits for a 200.
+fn unproved(receipt: impl Serialize) -> Response {
+    #[derive(Serialize)]
+    struct Advised<T> {
+        #[serde(flatten)]
+        receipt: T,
+        advice: &'static str,
+    }
+    (StatusCode::ACCEPTED, Json(Advised { receipt, advice: ADVICE })).into_response()
+}
 
 pub type Sender = (Uri, Via, Extension<Peer>);
 
@@ -63,18 +78,20 @@ where
             if is_signed
                 && let Some(receipt) = proved_receipt(&follower, &entry)?.filter(|it| !it.uncertain)
             {
-                return Ok(receipt);
+                return Ok(receipt.into_response());
             }
             // Only a validator knows former keys, and the reports that an undisputed verdict leaves out.
             let errand = if is_signed { Errand::of(&entry) } else { Errand::Unsigned };
             let reply = forward(&follower, sender, errand, &signed).await?;
             let (hint, pending) = (reply.word(), Receipt::pending(block_of(&signed.message)));
             if hint.is_none() {
-                return Ok(Receipt { waits_for: reply.waits_for, ..pending });
+                return Ok(Receipt { waits_for: reply.waits_for, ..pending }.into_response());
             }
             Ok::<_, ErrorBody>(match proved_receipt(&follower, &entry)? {
-                Some(receipt) => Receipt { hint: hint.filter(|_| receipt.uncertain), ..receipt },
-                None => Receipt { waits_for: Some(WaitsFor::Proof), hint, ..pending },
+                Some(receipt) => {
+                    Receipt { hint: hint.filter(|_| receipt.uncertain), ..receipt }.into_response()
+                }
+                None => unproved(Receipt { waits_for: Some(WaitsFor::Proof), hint, ..pending }),
             })
         },
     )
@@ -103,10 +120,7 @@ where
             };
             let hint = forward(&follower, sender, errand, &signed).await?.word();
             let (status, motion) = (Outcome::Pending, motion_of(&signed.message));
-            Ok::<_, ErrorBody>((
-                StatusCode::ACCEPTED,
-                Json(PetitionReceipt { status, motion, hint }),
-            ))
+            Ok::<_, ErrorBody>(unproved(PetitionReceipt { status, motion, hint }))
         },
     )
 }

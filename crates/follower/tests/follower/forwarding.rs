@@ -257,6 +257,16 @@ async fn a_lone_upstream_cannot_forge_a_receipt_and_a_verdict_brings_the_true_on
     }
 }
 
+#[tokio::test]
+async fn an_unproved_receipt_has_status_202_and_says_what_to_do() {
+    let (.., follower) = behind_two().await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.post(format!("{}/v1/blocks", follower.client.url())).json(&block(1, 1));
+    let answer = request.send().await.unwrap();
+    assert_eq!(answer.status(), 202);
+    assert!(answer.text().await.unwrap().contains("send this to a validator"));
+}
+
 /// The second mock answers as a validator does that cannot ask a quorum. So would one that has taken
 /// the block and is cut off, beside a first one that lies.
 #[tokio::test]
