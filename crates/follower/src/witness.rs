@@ -103,6 +103,7 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
     loop {
         // One that gives no history may be damaged or crowded, and take a proof all the same.
         if matches!(upstream.status().state, Lagging | Down | Foreign)
+            && has_anything_to_show(follower)
             && let Ok(status) = json::<Status>(upstream.get("/v1/status")).await
         {
             let failure = show(follower, upstream, &status).await.err();
@@ -114,6 +115,14 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
         // At a steady pace, these requests could stay in step with a proxy that takes its nodes in turn.
         sleep(REST_AFTER_FAILURE.mul_f64(rand::random_range(0.1..2.0))).await;
     }
+}
+
+/// A new follower's questions would only take a thin line from its first page.
+fn has_anything_to_show(follower: &Follower) -> bool {
+    let (held, heard) = (follower.held(), follower.hearsay.heard());
+    held.header().height.max(heard.header().height) > 0
+        || heard.proof.continued.is_some()
+        || !held.succession.first().genesis().anchors.is_empty()
 }
 
 async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Result<(), Failure> {
