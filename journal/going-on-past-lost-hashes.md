@@ -49,4 +49,5 @@ unsettled batches would give are dropped with the batches. After a fork that no 
 
 **Tests.** `a_backup_s_node_catches_up_though_all_hashes…`, `a_follower_passes_a_gap_whose_hashes…` and
 `a_follower_gets_what_only…` were expected to fail before. The follower's guards have `a_hash_that_is_left…`,
-`nor_does_it_pass_on_one_upstream_s_word…` and `but_not_while_an_upstream_knows…`. The validator's have no test of their own.
+`nor_does_it_pass_on_one_upstream_s_word…` and `but_not_while_an_upstream_knows…`. Of the validator's, only the first has one:
+`but_not_on_the_word_of_fewer_than_a_quorum`.

@@ -18,6 +18,16 @@ async fn restored_from_a_backup(
     tenths: u64,
     rounds: u32,
 ) -> (Cluster, Range<u64>) {
+    restored_with(files, tenths, rounds, None).await
+}
+
+/// The same with a tap on node 0.
+async fn restored_with(
+    files: &[DataFile],
+    tenths: u64,
+    rounds: u32,
+    mut tap: Option<Box<dyn Tap>>,
+) -> (Cluster, Range<u64>) {
     let mut cluster = Cluster::started(4);
     cluster.produce(rounds).await;
     pass(50).await;
@@ -39,7 +49,7 @@ async fn restored_from_a_backup(
         machine.disk.write_at(file, 0, &vec![0; lost as usize]).unwrap();
     }
     cluster.machines[0].disk = backup.into();
-    (0..4).for_each(|node| cluster.start(node, None));
+    (0..4).for_each(|node| cluster.start(node, tap.take()));
     pass(90).await;
     (cluster, newer)
 }
@@ -216,4 +226,22 @@ async fn a_backup_s_node_catches_up_though_all_hashes_after_it_are_lost() {
             assert_eq!(unproved(&cluster, node), Vec::from_iter(newer.clone()), "node {node}");
         }
     }
+}
+
+/// Only validator 1 is heard to lack anything.
+struct OneRefusal;
+
+impl Tap for OneRefusal {
+    fn inbound(&mut self, from: ValidatorId, message: Message) -> Option<Message> {
+        let is_refusal = matches!(&message, Message::Fetched(it) if it.piece.is_none());
+        Some(message).filter(|_| from == 1 || !is_refusal)
+    }
+}
+
+/// That one may lie, and the silent may have the hashes that would show a fork.
+#[tokio::test(start_paused = true)]
+async fn but_not_on_the_word_of_fewer_than_a_quorum() {
+    let (cluster, newer) = restored_with(BOTH, 10_000, 2, Some(Box::new(OneRefusal))).await;
+    assert!(cluster.node(1).is_ready() && !cluster.node(0).is_ready());
+    assert_eq!(cluster.node(0).archive().len(), newer.start);
 }
