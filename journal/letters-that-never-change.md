@@ -1,0 +1,38 @@
+# Witnesses' letters keep the bytes of 0.6.0
+
+Date: 2027-01-10 · Kind: decision · Crate: node · Status: stands
+
+**The problem.** A snapshot brings back the program of its day, and a witness runs whatever its operator has installed. The seal of a letter
+covered the link's version, so each release could hear only itself. 0.6.0 got a second seal for 0.5.0 (rule T7), and each later release
+would have needed one more. A restored old program can never learn a new one, so only the new side could ever bend.
+
+| Option | Outcome |
+|---|---|
+| A seal for each earlier release | One more set of calls to every silent seat with each release, and a second reader to keep right |
+| Copy every type in a letter into the courier | Handovers, changes, rules and certificates are the format of proofs, which clients have fixed for good. A copy adds conversions and no promise |
+| Pin the seal, copy only what the link owns, and hold the rest with vectors | Taken |
+
+**What a letter depended on.**
+
+| Part | Now |
+|---|---|
+| The link's version, in the seal | The constant 5. The link went on to 6 |
+| The link's datagram size | The constant 1,232, with a compile-time check that the link's is no smaller |
+| A certified ballot, which is a message of the link | `lock_form`, which names each field, so a new one fails to compile |
+| A leaver's words, which hold the link's requests | They keep the link's version in their seal. They are no testimony, so they stay free to change |
+| Handovers, changes, certificates, what a vote signs, the views of an era, the credential | Fixed vectors |
+
+**The vectors** were written by 0.6.0's code. Each must be read and written back byte for byte, and must have its effect on a courier: the lock
+is taken, the handovers with all ten kinds of change are followed, and so on. Reading back alone would pass if two variants changed places.
+One lock is of protocol 65,535. A last test changes each byte to 0 to 15 and notes which letters still parse, so it also fails if an enum at any
+depth gains a variant. That would be a handover which 0.6.0 cannot read.
+
+**On real processes** (`lab/witnesses.py`, one run of each). Three of four go back to snapshots of 0.6.0, and the witness starts 12 s into the hold.
+
+| The three run | The witness runs | Outcome |
+|---|---|---|
+| 0.6.0 | 0.7.0, with a lost history of protocol 7 | They stop |
+| 0.7.0 | 0.6.0 | They stop |
+| 0.7.0 | None | They go on, which shows that nothing else gives the snapshots away |
+
+**What does not cross.** Marks travel on the link: see [files that are not believed alone](files-that-are-not-believed-alone.md).
