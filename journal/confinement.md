@@ -55,6 +55,9 @@ The first list killed every worker at its start: `rustix` asks for the auxiliary
 with `ENOSYS`, which next broke the second filter's own `PR_SET_NO_NEW_PRIVS`. Both show what a list of allowed calls costs: a library
 that makes a harmless call which is not listed stops a chain, with that call's number in the log.
 
+The worker that is replaced for a new folder at first gave its caller `RunLost`. A lane begins again after that, but
+`check-executor` took it for a failed `begin` just after the WebAssembly example's first fetch. That example's drill of data found it.
+
 ## What was seen
 
 Four nodes ran wasmtime 48, with Cranelift, parallel compiling and memory images, as an ordinary user. No systemd ran, so the unit's

@@ -178,9 +178,17 @@ impl Supervisor {
             return Err(error_for(fatal));
         }
         let keeps_calls_short = self.suspects().has_hung(ticket.block);
-        self.ask(&Request::Begin { run, block: *block, keeps_calls_short }, Some(ticket))?;
-        self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
-        Ok(ticket)
+        let request = Request::Begin { run, block: *block, keeps_calls_short };
+        // One that waits for its workers asks the next at once.
+        for _ in 0..2 {
+            if !matches!(self.ask(&request, Some(ticket))?, Reply::Outdated) {
+                self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
+                return Ok(ticket);
+            }
+            tracing::info!("a path that the executor names is new; restarting its worker");
+            self.dismiss(None);
+        }
+        Err(RunLost.into())
     }
 
     pub fn run(&mut self, ticket: &mut Ticket, budget_us: u64) -> Result<Slice, LocalError> {
@@ -264,11 +272,6 @@ impl Supervisor {
                 about
                     .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));
                 error.into()
-            }
-            Ok(Reply::Outdated) => {
-                tracing::info!("a path that the executor names is new; restarting its worker");
-                self.dismiss(None);
-                return Err(RunLost.into());
             }
             Ok(reply) => {
                 let CallTime { computing, asleep } = worker.process.spent;
