@@ -11,6 +11,7 @@ Json = Any
 Place = tuple[int, int]
 """A shard and a slot."""
 
+LARGE_KEYS = {"units", "time_us", "estimate_us", "lost", "stake", "stakes", "benched_until_us"}
 FINDINGS = ("valid", "unfinished", "timeout", "invalid")
 OBJECTIONS = ("timeout", "invalid")
 ROLES = ("backer", "checker", "escalation")
@@ -274,3 +275,15 @@ def is_authentic(genesis: Json, network: bytes, signed: Json) -> bool:
     except (InvalidSignature, LookupError, TypeError, ValueError, struct.error):
         return False
     return True
+
+
+def with_numbers(fields: dict[str, Json]) -> dict[str, Json]:
+    """An `object_hook` for JSON, which gives a number from 2^53 on as a string of digits."""
+
+    def number(value: Json) -> Json:
+        if isinstance(value, list):
+            return [number(each) for each in value]
+        is_large = isinstance(value, str) and value.isdecimal() and int(value) >= 2**53
+        return int(value) if is_large else value
+
+    return fields | {key: number(fields[key]) for key in LARGE_KEYS & fields.keys()}

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TextIO
 
-from checker.formats import Json
+from checker.formats import Json, with_numbers
 
 VERSION = 1
 
@@ -95,7 +95,7 @@ def read(path: Path) -> Record:
     with path.open(encoding="utf-8-sig") as file:
         for number, text in enumerate(file, 1):
             try:
-                fields = json.loads(text)
+                fields = json.loads(text, object_hook=with_numbers)
                 if number == 1 and fields["version"] != VERSION:
                     raise BadInput(f"{path} has version {fields['version']}, not {VERSION}")
                 lines.append(LINES[fields.pop("line")](**fields))

@@ -54,6 +54,7 @@ struct Explanation {
     /// Null if a later protocol slashed it.
     penalty_percent: Option<u8>,
     /// Null unless it was slashed under protocol 2 or later.
+    #[serde(with = "lattice_protocol::exact")]
     lost: Option<u64>,
     report: Option<Evidence>,
     span: Option<Span>,

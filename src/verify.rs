@@ -61,7 +61,7 @@ struct CheckedSnapshot {
 #[derive(Serialize)]
 #[serde(rename_all = "kebab-case")]
 enum Figures {
-    Stakes(Vec<u64>),
+    Stakes(#[serde(with = "lattice_protocol::exact")] Vec<u64>),
     Work(Vec<Work>),
 }
 

@@ -10,7 +10,7 @@ from contextlib import closing
 from http.client import HTTPConnection, HTTPException
 from urllib.parse import quote, urlsplit
 
-from checker.formats import Json
+from checker.formats import Json, with_numbers
 from checker.record import Event, Exchange, Setup, Writer
 
 READ_TIMEOUT_S = 3.0
@@ -105,6 +105,6 @@ class Client:
 
 def _parse(raw: bytes) -> Json:
     try:
-        return json.loads(raw)
+        return json.loads(raw, object_hook=with_numbers)
     except ValueError:
         return raw.decode(errors="replace")

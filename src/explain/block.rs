@@ -50,6 +50,9 @@ impl fmt::Display for Account {
         for moment in timeline {
             write!(f, "\n  {:<12} after {}", word(&moment.milestone), seconds(moment.after_us))?;
         }
+        if let Some(votes) = self.0.votes {
+            write!(f, "\n  {:<12} {votes}", "votes")?;
+        }
         let missing = if *step == Step::Final { "silent" } else { "awaits" };
         let lists =
             [(missing, awaits), ("backers", &self.0.backers), ("checkers", &self.0.checkers)];

@@ -4,8 +4,8 @@ use crate::{
     history::History,
     pauses::Pauses,
     wire::{
-        Class, ErrorBody, ErrorCode, Milestone, Moment, Progress, STALLED_MS, Step, WaitsFor,
-        verdict_cause,
+        Class, ErrorBody, ErrorCode, Milestone, Moment, Progress, STALLED_MS, Step, Tally,
+        WaitsFor, verdict_cause,
     },
 };
 use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
@@ -24,6 +24,7 @@ pub struct Trace {
     quorum_us: Option<u64>,
     class: Option<Class>,
     readings: usize,
+    votes: Tally,
     backers: Vec<ValidatorId>,
     checkers: Vec<ValidatorId>,
     unanswered: Vec<ValidatorId>,
@@ -37,10 +38,25 @@ impl Trace {
             quorum_us: open.dispute().and_then(|dispute| dispute.quorum_us),
             class: open.class.map(Class::from),
             readings: open.readings.len(),
+            votes: tally(rules, open),
             backers: open.backers.clone(),
             checkers: checkers(open),
             unanswered: open.sample(rules).iter().copied().filter(is_silent).collect(),
         }
+    }
+
+    pub fn is_of_an_ordinary_block(&self) -> bool {
+        self.class == Some(Class::Short)
+    }
+}
+
+fn tally(rules: &Rules, open: &OpenBlock) -> Tally {
+    let read = Tally::of(rules, open.readings.values().copied());
+    Tally {
+        unfinished: read.unfinished + open.count_votes(|vote| vote == Vote::Refuses),
+        unable: open.count_votes(|vote| vote == Vote::Unable),
+        no_data: open.count_lacking(),
+        ..read
     }
 }
 
@@ -215,6 +231,7 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         needs,
         awaits,
         class: open.class.map(Class::from),
+        votes: Some(tally(ledger.rules_of(open), open)),
         backers: open.backers.clone(),
         checkers: checkers(open),
         deadline_us: dispute.map(|dispute| dispute.deadline_us),
@@ -269,6 +286,7 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         has: reports.or(trace.as_ref().map(|trace| trace.readings)),
         needs: 0,
         class: trace.as_ref().and_then(|trace| trace.class),
+        votes: trace.as_ref().map(|trace| trace.votes),
         backers,
         checkers,
         awaits: trace.map(|trace| trace.unanswered).unwrap_or_default(),

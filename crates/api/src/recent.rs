@@ -24,6 +24,8 @@ pub struct Recent {
     readings: VecDeque<CountedReading>,
     pub(crate) margins: Margins,
     traces: VecDeque<(BlockRef, Trace)>,
+    /// Kept apart, since these are the ones that producers ask about, and good blocks soon push them out.
+    traces_of_others: VecDeque<(BlockRef, Trace)>,
 }
 
 /// Returns what fell off the front to make room.
@@ -83,11 +85,17 @@ impl Recent {
     }
 
     pub(crate) fn keep_trace(&mut self, block: BlockRef, trace: Trace) {
-        push_bounded(&mut self.traces, (block, trace), TRACES);
+        let is_ordinary = trace.is_of_an_ordinary_block();
+        let traces = if is_ordinary { &mut self.traces } else { &mut self.traces_of_others };
+        push_bounded(traces, (block, trace), TRACES);
     }
 
     pub(crate) fn trace(&self, block: BlockRef) -> Option<Trace> {
-        self.traces.iter().find(|(traced, _)| *traced == block).map(|(_, trace)| trace.clone())
+        self.traces
+            .iter()
+            .chain(&self.traces_of_others)
+            .find(|(traced, _)| *traced == block)
+            .map(|(_, trace)| trace.clone())
     }
 
     pub fn reports_after(&self, after: u64) -> ReportPage {

@@ -90,6 +90,8 @@ pub struct StakeProof {
     /// The height after which these were the stakes.
     pub height: u64,
     /// By validator.
+    #[serde(with = "crate::exact")]
+    #[schema(value_type = Vec<crate::exact::Exact>)]
     pub stakes: Vec<u64>,
     #[schema(value_type = String)]
     pub changes: Digest,

@@ -8,6 +8,7 @@ mod receipt;
 mod shards;
 mod state;
 mod status;
+mod tally;
 mod verdict;
 mod warnings;
 
@@ -28,6 +29,7 @@ pub use state::{
     ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,
 };
 pub use status::{DiskSpace, Health, HealthReport, Margin, ProcessStatus, Side, Status};
+pub use tally::Tally;
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
 pub(crate) use warnings::{FROZEN_MS, STALLED_MS};
 

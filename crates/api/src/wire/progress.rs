@@ -1,6 +1,6 @@
 //! Where a block stands, and what it waits or waited for.
 
-use super::WaitsFor;
+use super::{Tally, WaitsFor};
 use lattice_protocol::{Digest, ValidatorId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -89,6 +89,9 @@ pub struct Progress {
     /// Null until its votes have fixed one, and for a block that ended long ago.
     #[serde(default)]
     pub class: Option<Class>,
+    /// Null for a block that ended long ago.
+    #[serde(default)]
+    pub votes: Option<Tally>,
     /// Those whose vouches backed it. Empty for an undisputed block that ended long ago, as is `checkers`.
     #[serde(default)]
     pub backers: Vec<ValidatorId>,

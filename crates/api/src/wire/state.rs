@@ -13,6 +13,8 @@ pub struct ValidatorEntry {
     /// The seat has no operator. Its stake, slashes and work are those of the last one, if it had one.
     #[serde(default)]
     pub vacant: bool,
+    #[serde(with = "lattice_protocol::exact")]
+    #[schema(value_type = lattice_protocol::exact::Exact)]
     pub stake: u64,
     /// How many verdicts have slashed it.
     pub slashes: u32,
@@ -25,6 +27,8 @@ pub struct ValidatorEntry {
     /// May neither back a block nor open a dispute, for being slashed or contradicted.
     pub benched: bool,
     /// The log time at which it leaves the bench. Null if it is not on it, or has no stake left.
+    #[serde(default, with = "lattice_protocol::exact")]
+    #[schema(value_type = Option<lattice_protocol::exact::Exact>)]
     pub benched_until_us: Option<u64>,
     /// It has never said hello, or has gone unheard and leaders name it to be skipped.
     pub absent: bool,
@@ -82,6 +86,8 @@ pub struct PenaltyEntry {
     /// This and `lost` are null for a verdict of protocol 1.
     #[schema(inline)]
     pub side: Option<Side>,
+    #[serde(default, with = "lattice_protocol::exact")]
+    #[schema(value_type = Option<lattice_protocol::exact::Exact>)]
     pub lost: Option<u64>,
 }
 
@@ -156,6 +162,8 @@ pub struct CountedReport {
     pub validator: ValidatorId,
     pub role: Role,
     pub finding: Finding,
+    #[serde(with = "lattice_protocol::exact")]
+    #[schema(value_type = lattice_protocol::exact::Exact)]
     pub estimate_us: u64,
     pub ratio_ppm: u32,
     /// It could count only inside the block's band.
@@ -172,6 +180,8 @@ pub struct CountedReading {
     pub slot: u32,
     pub validator: ValidatorId,
     pub finding: Finding,
+    #[serde(with = "lattice_protocol::exact")]
+    #[schema(value_type = lattice_protocol::exact::Exact)]
     pub estimate_us: u64,
     pub ratio_ppm: u32,
 }
@@ -183,6 +193,8 @@ pub struct ReportPage {
     #[serde(default)]
     pub readings: Vec<CountedReading>,
     /// The `after` of the next page.
+    #[serde(with = "lattice_protocol::exact")]
+    #[schema(value_type = lattice_protocol::exact::Exact)]
     pub next: u64,
     /// False if the node has forgotten, or never saw, some heights after the one asked for.
     pub complete: bool,

@@ -64,6 +64,8 @@ impl From<&Verdict> for VerdictSummary {
 pub struct VerdictPage<V = Verdict> {
     pub verdicts: Vec<V>,
     /// The `from` of the next page.
+    #[serde(with = "lattice_protocol::exact")]
+    #[schema(value_type = lattice_protocol::exact::Exact)]
     pub next: u64,
     /// How many final verdicts this node has, of all shards.
     pub total: u64,

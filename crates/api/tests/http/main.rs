@@ -1,5 +1,6 @@
 //! The API of a small real network, as clients see it.
 
+mod accounts;
 mod changes;
 mod events;
 mod lagging;

@@ -88,6 +88,7 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
         section {
             h2 { (title) " " span.badge.warn { (progress.standing()) } }
             p #summary { (progress.summary) }
+            (votes(progress))
             (figures(&facts))
         }
         (timeline(progress))
@@ -102,6 +103,10 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
             (plot::dispute(ledger.rules_of(block), &block.evidence))
         } }
     }
+}
+
+fn votes(progress: &Progress) -> Markup {
+    html! { @if let Some(votes) = progress.votes { p #votes { "Votes: " (votes) "." } } }
 }
 
 /// So that no one takes a newcomer for the operator who was slashed.
@@ -152,6 +157,7 @@ fn closed(
                 (progress.summary)
                 @if let Some(alarm @ Alarm::Inconclusive) = verdict.alarm { " " (alarm_cause(alarm.into())) }
             }
+            (votes(progress))
             (figures(&facts))
             p.muted {
                 "Block " code { (verdict.digest) } " · "
