@@ -98,11 +98,15 @@ impl Operators {
         self.next_at = now + RETRY_AFTER;
         let (ledger, succession) = (node.settled().ledger.clone(), node.succession());
         let handovers = crate::checks::readable_handovers(node, u64::MAX);
-        let passed = (ledger.scheduled().iter().flat_map(|passed| &passed.motion.changes))
-            .chain(ledger.handover().into_iter().flatten())
-            .chain(handovers.iter().flat_map(|handover| &handover.changes));
-        let passed: Vec<&Change> = passed.collect();
-        self.wishes.retain(|wish| !passed.contains(&&wish.changes[0]));
+        let made = Vec::from_iter(handovers.iter().flat_map(|handover| &handover.changes));
+        let coming = (ledger.scheduled().iter().flat_map(|passed| &passed.motion.changes))
+            .chain(ledger.handover().into_iter().flatten());
+        let coming: Vec<&Change> = coming.collect();
+        // An election that has passed may yet be put off, and the next would then take its place.
+        self.wishes.retain(|Wish { reform, changes, .. }| {
+            let is_coming = coming.contains(&&changes[0]) && !matches!(reform, Reform::Elect(_));
+            !is_coming && !made.contains(&&changes[0])
+        });
 
         let (mut petitions, key) = (Vec::new(), |seat| keys.holder(succession.current(), seat));
         let seats = succession.current().seats();
@@ -110,7 +114,7 @@ impl Operators {
         let next_step =
             reforms.find(|reform| matches!(reform, Reform::Resize(_) | Reform::Elect(_)));
         let is_due = |wish: &&Wish| match wish.reform {
-            _ if now < wish.from => false,
+            _ if now < wish.from || coming.contains(&&wish.changes[0]) => false,
             Reform::Rotate(own, _) | Reform::Move(own) => {
                 seats.contains(own) && !keys.is_newcomers(succession.current(), own)
             }

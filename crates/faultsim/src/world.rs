@@ -227,7 +227,9 @@ impl<'a> World<'a> {
             }
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }
-        self.await_election()?;
+        if self.summary.outcome != Outcome::WaitsForEver {
+            self.await_elections()?;
+        }
         self.await_first_handover()?;
         self.count_losses()?;
         let (verdicts, handovers) =

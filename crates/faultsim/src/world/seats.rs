@@ -5,19 +5,20 @@ use crate::{
     Millis,
     address::Site,
     ambush::ending_era,
-    checks::Holdings,
+    checks::{Holdings, PROMISED},
     machine::Machine,
-    plan::{Aftermath, Style, quorum_in, spare_in},
+    plan::{Aftermath, Reform, Style, quorum_in, spare_in},
     process::Process,
 };
 use anyhow::{Result, ensure};
+use lattice_ledger::Obstacle;
 use lattice_node::Wait;
-use lattice_protocol::{Change, Election, Handover};
+use lattice_protocol::{Change, Election, Handover, SNAPSHOT_HEIGHTS};
 use rand::seq::IteratorRandom;
 
 const LOOKED_AT_EVERY: Millis = 500;
-/// Its notice and two calls, on slow heights.
-const ELECTION_TAKES: Millis = 240_000;
+/// For its approvals and its notice, two calls, and a wait for leavers' reports.
+const ELECTION_HEIGHTS: u64 = 5 * SNAPSHOT_HEIGHTS;
 
 impl World<'_> {
     pub(super) fn reform(&mut self) -> Result<()> {
@@ -107,7 +108,7 @@ impl World<'_> {
 
     /// A hold can put a change off until all blocks have their verdicts, and the run must still try it.
     pub(super) fn await_first_handover(&mut self) -> Result<()> {
-        let until = self.now + crate::checks::PROMISED;
+        let until = self.now + PROMISED;
         while self.now < until && self.history.eras.succession.handovers().is_empty() {
             let mut nodes = self.healed.iter().filter_map(|&index| self.machines[index].serving());
             if !nodes.any(|it| {
@@ -120,24 +121,42 @@ impl World<'_> {
         Ok(())
     }
 
-    /// The run must also see an election through that the faults have held up.
-    pub(super) fn await_election(&mut self) -> Result<()> {
-        let until = self.now + ELECTION_TAKES;
-        let is_pending = |it: &Process| {
-            let ledger = &it.handle.settled().ledger;
-            it.handle.is_ready()
-                && (ledger.election().is_some() || ledger.candidates().next().is_some())
+    /// But for disasters, each set of the course has a healed quorum, so every election must come into force.
+    pub(super) fn await_elections(&mut self) -> Result<()> {
+        let asked =
+            self.plan.reforms.iter().filter(|(_, it)| matches!(it, Reform::Elect(_))).count();
+        let held = |world: &Self| {
+            let handovers = world.history.eras.succession.handovers().iter();
+            handovers.filter_map(|it| Election::named_by(&it.changes)).count()
         };
-        while self.now < until
-            && self
-                .healed
-                .iter()
-                .filter_map(|&index| self.machines[index].serving())
-                .any(is_pending)
-        {
-            self.step()?;
+        while held(self) < asked && self.plan.style != Style::Disaster {
+            let (before, until) = (held(self), self.height() + ELECTION_HEIGHTS);
+            let mut grown = (self.height(), self.now);
+            while held(self) == before {
+                grown = if self.height() > grown.0 { (self.height(), self.now) } else { grown };
+                let is_in_time = grown.0 < until && self.now - grown.1 < PROMISED;
+                ensure!(
+                    is_in_time,
+                    "election: number {before} waits at height {} for {:?}",
+                    grown.0,
+                    self.obstacles()
+                );
+                self.step()?;
+            }
         }
         Ok(())
+    }
+
+    fn height(&self) -> u64 {
+        let nodes = self.machines.iter().filter_map(Machine::serving);
+        nodes.map(|it| it.handle.stats().height).max().unwrap_or(0)
+    }
+
+    /// As the healed see them.
+    fn obstacles(&self) -> Vec<Option<Obstacle>> {
+        let nodes = self.healed.iter().filter_map(|&index| self.machines[index].serving());
+        let ledgers = nodes.map(|it| it.handle.settled().ledger.clone());
+        ledgers.filter_map(|ledger| Some(ledger.obstacle(ledger.election()?.0))).collect()
     }
 
     /// Where two operators share a machine, the old one stays until the news is sure to outlast it.
