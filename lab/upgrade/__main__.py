@@ -121,11 +121,18 @@ def is_old_rejection(verdict: Json) -> bool:
     return verdict["decision"] == "reject" and verdict.get("reason") is None
 
 
+def is_spared(verdict: Json, nodes: Nodes) -> bool:
+    """Lanes before 0.5.0 signed plain reports, so a block that they left open has no dispute."""
+    version = json.loads((nodes.folder / "genesis.json").read_text())["version"]
+    return bool(version < 5 and verdict.get("reason") == "unchecked")
+
+
 def check_verdicts(verdicts: list[Json], traffic: Traffic) -> None:
     for verdict in verdicts:
         place, slashed = formats.place(verdict), verdict["slashed"]
         is_right = (verdict["decision"] == "accept") == traffic.is_good[place]
-        require(is_right or is_old_rejection(verdict), f"the wrong decision on {place}")
+        is_excused = is_old_rejection(verdict) or is_spared(verdict, traffic.nodes)
+        require(is_right or is_excused, f"the wrong decision on {place}")
         require(set(slashed) <= set(traffic.liars), f"{place} slashes the honest: {slashed}")
     are_new = [not is_old_rejection(own) for own in verdicts if own["decision"] == "reject"]
     require(are_new == sorted(are_new), "the protocols are out of order")

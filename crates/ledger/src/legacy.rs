@@ -11,6 +11,8 @@ pub(crate) struct Legacy {
     leavers: Vec<Leaver>,
     /// The counts of those whom this height has sent away. Its snapshot is the only one that can prove them.
     pub last_work: BTreeMap<ValidatorId, Work>,
+    /// The log time until which lanes signed plain reports. It is 0 unless the network began before protocol 5.
+    pub plain_until_us: u64,
 }
 
 /// An operator that has lost its seat, and still answers for its reports.

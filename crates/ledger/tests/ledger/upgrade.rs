@@ -8,7 +8,7 @@ use lattice_frozen::{
     FrozenLedger, Inheritance,
     protocol_2::{self as old, Bequest},
 };
-use lattice_ledger::{Admissibility, Ledger, Phase, Refusal, Vote};
+use lattice_ledger::{Admissibility, Class, Ledger, Phase, Refusal, Vote};
 use lattice_protocol::{Decision::*, *};
 use lattice_rules::Log2;
 
@@ -53,21 +53,14 @@ fn inherit(rules: &Rules, age_s: u64, evidence: Vec<Evidence>) -> Bequest {
 
 /// The highest seats, a bare quorum, come back over ten seconds and do as lanes do.
 fn carry_on(old: Bequest, truth: Reading) -> (Decision, Vec<ValidatorId>) {
-    carry_on_with(old, |_| truth)
-}
-
-fn carry_on_with(
-    old: Bequest,
-    truth: impl Fn(ValidatorId) -> Reading,
-) -> (Decision, Vec<ValidatorId>) {
     let (rules, logged_us) = (old.rules.clone(), old.open_blocks[0].logged_us);
     let (mut net, block) = (Net::cold(rules.clone()), block(0, 0).reference());
     net.ledger = Inheritance::from(old).into();
     let up = (0..rules.validators).rev().take(rules.quorum());
     let verdict = (0..60).find_map(|second| {
         let answer = |by| match net.open(block).band {
-            Some(band) => Some(report(by, block, band.restate(&rules, truth(by))?)),
-            None => Some(read(by, block, truth(by))),
+            Some(band) => Some(report(by, block, band.restate(&rules, truth)?)),
+            None => Some(read(by, block, truth)),
         };
         let back = up.clone().filter(|validator| 3 + validator % 10 <= second);
         let answers = Vec::from_iter(back.filter_map(answer));
@@ -88,39 +81,23 @@ fn a_good_block_is_accepted_however_long_it_had_waited() {
     }
 }
 
+/// Either side may be an honest lane that mismeasured: its plain report is the same as a liar's.
 #[test]
-fn a_dispute_finds_its_liars_however_little_of_its_window_was_left() {
+fn a_dispute_that_old_lanes_left_open_slashes_no_one_whoever_was_right() {
     for (rules, age_s) in networks().iter().flat_map(|rules| AGES_S.map(|age| (rules, age))) {
-        let objection =
-            |by| [vouches(rules), vec![evidence(by, Role::Checker, timeout())]].concat();
-        let true_one = inherit(rules, age_s, objection(rules.validators - 1));
-        let backers = Vec::from_iter(0..rules.backers);
-        assert_eq!(carry_on(true_one, overrun()), (Reject, backers), "{rules:?} {age_s}");
-        let false_one = inherit(rules, age_s, objection(rules.backers));
-        assert_eq!(
-            carry_on(false_one, valid(400)),
-            (Accept, vec![rules.backers]),
-            "{rules:?} {age_s}"
-        );
+        let reports = [vouches(rules), vec![evidence(rules.backers, Role::Checker, timeout())]];
+        for truth in [overrun(), valid(400)] {
+            let old = inherit(rules, age_s, reports.concat());
+            assert_eq!(carry_on(old, truth), (Reject, vec![]), "{rules:?} {age_s}");
+        }
     }
 }
 
-/// Lanes of earlier protocols signed plain reports. A third has lied low or high beside those, and
-/// the other honest lanes read from two-thirds to one and a half times the truth.
+/// It has a vouch, and its dispute would only open under today's lanes.
 #[test]
-fn liars_cannot_have_a_band_slash_the_true_reports_of_an_earlier_protocol() {
-    for (rules, lie_ms) in
-        networks().iter().flat_map(|rules| [100, 1300, 2900].map(|ms| (rules, ms)))
-    {
-        let liars = rules.faulty() as u16;
-        let truth = |by| valid([450, 300, 675][usize::from(by % 3)]);
-        let report =
-            |by, role| evidence(by, role, if by < liars { valid(lie_ms) } else { valid(450) });
-        let backers = (liars..liars + rules.backers).map(|by| report(by, Role::Backer));
-        let lies = (1..liars).map(|by| report(by, Role::Checker));
-        let reports = backers.chain(lies).chain([evidence(0, Role::Checker, timeout())]);
-        let (decision, slashed) = carry_on_with(inherit(rules, 5, reports.collect()), truth);
-        assert!(decision == Accept && slashed.iter().all(|&it| it < liars), "{rules:?} {lie_ms}");
+fn nor_does_a_bad_block_that_old_lanes_had_backed() {
+    for rules in networks() {
+        assert_eq!(carry_on(inherit(&rules, 5, vouches(&rules)), overrun()), (Reject, vec![]));
     }
 }
 
@@ -143,7 +120,7 @@ fn old_approvals_above_overrun_neither_pass_a_block_nor_cost_their_authors() {
     let rules = rules(100, 3, 30);
     let approvals = (20..100).map(|checker| evidence(checker, Role::Checker, valid(4200)));
     let old = inherit(&rules, 5, vouches(&rules).into_iter().chain(approvals).collect());
-    assert_eq!(carry_on(old, overrun()), (Reject, vec![0, 1, 2]));
+    assert_eq!(carry_on(old, overrun()), (Reject, vec![]));
 }
 
 /// A new genesis may not have such rules, but an old one cannot be changed.
@@ -245,13 +222,9 @@ fn nothing_that_protocol_3_held_is_lost() {
 
     net.ledger.govern(100, &approvals(&motion, 19..20));
     assert_eq!((net.ledger.scheduled().len(), net.ledger.next_serial(0)), (1, 1));
-    // The dispute is 21 s old, and has a whole window.
-    assert_eq!(net.wait(30).verdicts, []);
-    let verdicts = net.report_all(&net.unreported(disputed), disputed, valid(400)).verdicts;
-    assert_eq!(
-        Vec::from_iter(verdicts.iter().map(|it| (it.decision, &it.slashed[..]))),
-        [(Accept, &[objector][..])]
-    );
+    let verdicts = net.log(&[]).verdicts;
+    let ends = Vec::from_iter(verdicts.iter().map(|it| (it.digest, it.reason)));
+    assert_eq!(ends, [(disputed.digest, Some(Reason::Unchecked))]);
 }
 
 /// One of five vouches for an overlong block at height 62 of protocol 5, and is to lose its seat at 64.
@@ -290,34 +263,30 @@ fn known_issue_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
     assert_eq!(free, [0; 0], "lying backers go free");
 }
 
-/// Validator 0 has vouched for the block and validator 1 has timed out. These others then measure it.
-fn after_an_old_dispute(others: &[ValidatorId], truth: Reading) -> (Net, Verdict) {
-    let reports =
-        vec![evidence(0, Role::Backer, valid(990)), evidence(1, Role::Checker, timeout())];
-    let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
-    net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
-    net.read_all(others, block, truth);
-    let verdict = net.report_all(others, block, truth.guarded()).verdicts.pop();
-    let verdict = verdict.unwrap_or_else(|| net.verdict_within(60));
-    (net, verdict)
-}
-
-/// Today's lanes open no dispute on a short block, so only a liar loses by that.
+/// Validator 0 has vouched for the block. Validator 1's old lane has signed a timeout, which is in the log
+/// or comes only after the upgrade.
 #[test]
-fn an_earlier_protocols_unslashed_party_may_still_vouch_but_force_no_second_rejection() {
-    for (party, truth) in [(1, valid(990)), (0, overrun())] {
-        let (net, verdict) = after_an_old_dispute(&[2], truth);
-        assert_eq!(verdict.slashed, [0; 0]);
-        assert!(net.ledger.validator(party).may_vouch(), "an honest lane cannot vouch");
-        assert!((0..4).filter(|&it| !net.ledger.may_open(it)).eq([party]));
+fn an_earlier_protocols_honest_objector_is_neither_slashed_nor_benched() {
+    let (vouch, objection) =
+        (evidence(0, Role::Backer, valid(990)), evidence(1, Role::Checker, timeout()));
+    for reports in [vec![vouch, objection], vec![vouch]] {
+        let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
+        net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
+        let mut verdicts = net.log(&[report(1, block, timeout())]).verdicts;
+        verdicts.extend(net.read_all(&[2, 3], block, valid(990)).verdicts);
+        verdicts.extend(net.report_all(&[2, 3], block, valid(990).guarded()).verdicts);
+        let [verdict] = &verdicts[..] else { panic!("{verdicts:?}") };
+        assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
+        assert_eq!(
+            (verdict.reason, verdict.alarm),
+            (Some(Reason::Unchecked), Some(Alarm::Unchecked))
+        );
+        assert!(!verdict.disputed && (0..4).all(|it| net.benched(it).is_none()));
+
+        // Blocks that are logged from now on have their disputes.
+        net.submit();
+        let (later, _, objector) = net.disputed(Class::Short);
+        let verdicts = net.report_all(&net.unreported(later), later, valid(400).guarded()).verdicts;
+        assert_eq!(verdicts[0].slashed, [objector]);
     }
-}
-
-/// Its plain timeout is the same as a liar's. To spare it, the ledger would have to reject the block.
-#[test]
-#[should_panic(expected = "an honest lane is slashed")]
-fn known_issue_an_earlier_protocols_honest_objector_is_not_slashed() {
-    let (_, verdict) = after_an_old_dispute(&[2, 3], valid(990));
-    assert_eq!(verdict.decision, Accept);
-    assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
 }
