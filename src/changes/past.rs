@@ -6,10 +6,15 @@ use super::{
 };
 use crate::{exit::Declined, remote::persist};
 use anyhow::ensure;
-use lattice_protocol::{Change, Digest, MAX_MOTION_CHANGES, Motion, Rules, StakeChange};
+use lattice_protocol::{
+    Change, Digest, MAX_MOTION_CHANGES, Motion, Rules, StakeChange, ValidatorId,
+};
+use std::collections::HashSet;
 
 /// Some seconds of hashing.
 const MOST_GUESSES: usize = 5_000_000;
+/// Past so many, a dropped motion is called that, whoever has made its changes.
+const MOST_GUESSES_FOR_ANOTHER: usize = 500_000;
 
 pub fn ensure_none(dropped: &[Digest]) -> Result<(), Declined> {
     let line =
@@ -31,15 +36,46 @@ impl Network {
         Ok((in_force, dropped))
     }
 
-    /// `None` if it is not in force. A handover has its motions' changes and not their ids, so this
-    /// tries each run of changes, the newest first, with every serial that a seat has used.
+    /// `None` if it is not in force.
     async fn enacted(&self, id: &Digest) -> anyhow::Result<Option<Shown>> {
+        let mut named = HashSet::new();
+        for (era, handover) in self.succession.handovers().iter().enumerate() {
+            for motion in handover.motions() {
+                if motion.id() == *id {
+                    return Ok(Some(self.in_force(&motion, era)));
+                }
+                named.insert((motion.validator, motion.serial));
+            }
+        }
+        self.guess(id, &named).await
+    }
+
+    fn rules_in(&self, era: usize) -> Rules {
+        let earlier = self.succession.handovers()[..era].iter().flat_map(|it| &it.changes);
+        self.succession.first().rules().after(earlier)
+    }
+
+    /// Since the end of this era.
+    fn in_force(&self, motion: &Motion, era: usize) -> Shown {
+        let (rules, height) = (self.rules_in(era), self.succession.handovers()[era].header.height);
+        Shown::new(motion, &rules).at(Fate::InForce { height }, 0, rules.quorum())
+    }
+
+    /// For a motion that no index names. It may be in a handover from before there were any, or another's
+    /// motion may have made its changes. So this tries each run of changes, the newest first, with every
+    /// author and serial that is not `named`.
+    async fn guess(
+        &self,
+        id: &Digest,
+        named: &HashSet<(ValidatorId, u32)>,
+    ) -> anyhow::Result<Option<Shown>> {
         let (handovers, mut authorships) = (self.succession.handovers(), Vec::new());
         let seats = if handovers.is_empty() { 0 } else { self.committee().seats().id_space() };
         let mut authors = Vec::new();
         for validator in (0..).take(seats) {
             let author = persist(async || self.client.validator(validator).await).await?;
-            authorships.extend((0..author.next_serial).map(|serial| (validator, serial)));
+            let used = (0..author.next_serial).map(|serial| (validator, serial));
+            authorships.extend(used.filter(|it| !named.contains(it)));
             authors.push(author);
         }
         let has_made_it = |motion: &Motion, height| {
@@ -49,14 +85,18 @@ impl Network {
             let author = &authors[usize::from(motion.validator)];
             author.enacted_from.is_none_or(|from| motion.serial < from)
         };
-        let (mut guesses, mut is_in_doubt) = (0, false);
+        let (mut guesses, mut guesses_for_another, mut is_in_doubt) = (0, 0, false);
         for (era, handover) in handovers.iter().enumerate().rev() {
             for run in (1..=MAX_MOTION_CHANGES).flat_map(|length| handover.changes.windows(length))
             {
-                guesses += authorships.len();
+                match handover.has_index() {
+                    true if guesses_for_another > MOST_GUESSES_FOR_ANOTHER => break,
+                    true => guesses_for_another += authorships.len().max(1),
+                    false => guesses += authorships.len(),
+                }
                 ensure!(
                     guesses <= MOST_GUESSES,
-                    "motion {id} is not pending, and this network has had too many changes to tell whether it is in force"
+                    "motion {id} is not pending, and has not passed under release 0.7.0 or later. This network had too many changes before that to tell whether it passed then"
                 );
                 let mut motion = Motion { validator: 0, serial: 0, changes: run.to_vec() };
                 for &authorship in &authorships {
@@ -64,16 +104,14 @@ impl Network {
                     if motion.id() != *id {
                         continue;
                     }
-                    is_in_doubt = is_forgotten(&motion);
-                    let earlier = handovers[..era].iter().flat_map(|it| &it.changes);
-                    let rules = self.succession.first().rules().after(earlier);
+                    is_in_doubt = !handover.has_index() && is_forgotten(&motion);
+                    let rules = self.rules_in(era);
                     let later =
                         Vec::from_iter(handovers[era + 1..].iter().flat_map(|it| &it.changes));
                     // Another's motion with the same changes serves as well, for as long as they stand.
                     let height = handover.header.height;
                     if has_made_it(&motion, height) || self.has_made(run) {
-                        let fate = Fate::InForce { height };
-                        return Ok(Some(Shown::new(&motion, &rules).at(fate, 0, rules.quorum())));
+                        return Ok(Some(self.in_force(&motion, era)));
                     }
                     ensure!(
                         !is_in_doubt || !run.iter().any(|it| has_effect_left(it, &rules, &later)),

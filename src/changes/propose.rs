@@ -93,6 +93,9 @@ impl Args {
         let stated = stated.filter(|it| it.iter().any(|change| change.stake().is_none()));
         let changes = stated.filter(|it| network.has_made(it))?;
         tell!("Nothing is proposed, since these changes have passed already.");
+        if changes.iter().any(|change| change.stake().is_some()) {
+            tell!("To change a stake a second time, propose that alone.");
+        }
         let passed = network.pending.motions.iter().filter(|it| it.has_passed());
         let motion = passed.map(|it| &it.motion).rfind(|it| it.changes.starts_with(&changes));
         Some(Vec::from_iter(motion.map(|it| network.show(it))))

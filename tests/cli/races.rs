@@ -246,21 +246,19 @@ async fn nor_does_it_if_the_motion_is_older_than_the_record_of_those_that_passed
 }
 
 #[tokio::test]
-async fn nor_is_an_old_motion_called_in_force_because_a_part_of_an_identical_one_stands() {
+async fn two_identical_motions_are_told_apart_however_many_have_passed_since() {
     let network = Network::start().await;
     let withdrawn = network.nearly_pass("--stake 3=+500");
     network.run("propose --key v0.key --withdraw", 0);
     let made = network.enact("--stake 3=+500");
-    // The ledger knows which of a seat's motions were its last eight to pass.
+    // The ledger itself knows only which of a seat's motions were its last eight to pass.
     for amount in 1..=8 {
         let id = network.nearly_pass(&format!("--stake 3=-{amount}"));
         network.run(&format!("approve {id} --key v2.key"), 0);
     }
     network.run("pending --wait", 0);
-    for id in [withdrawn, made] {
-        let printed = network.run(&format!("pending {id} --wait"), 2);
-        assert!(printed.contains("too old to tell") && printed.contains("in part"), "{printed}");
-    }
+    network.run(&format!("pending {withdrawn} --wait"), 1);
+    network.run(&format!("pending {made} --wait"), 0);
 }
 
 #[tokio::test]

@@ -190,7 +190,7 @@ pub(crate) struct Governance {
     pub open: BTreeMap<Place, OpenMotion>,
     /// By height, and then in the order in which they passed.
     pub scheduled: Vec<Scheduled>,
-    /// The changes with which the last height ended its era.
+    /// The changes with which the last height ended its era, and their index.
     pub enacted: Vec<Change>,
     /// The beacons up to the end of the last era. `None` until an era has ended under protocol 3 or later.
     pub ticket_seed: Option<Digest>,
@@ -677,7 +677,7 @@ impl Governance {
         self.vacating.clear();
         let due: Vec<_> = self.scheduled.extract_if(.., |passed| passed.height <= height).collect();
         self.novices = novices_after(&self.novices, due.iter().map(|passed| &*passed.motion));
-        self.enacted = due.iter().flat_map(|passed| passed.motion.changes.clone()).collect();
+        self.enacted = Change::indexed(due.iter().map(|passed| &*passed.motion));
         let owed = self.owed_change.take_if(|_| height.is_multiple_of(SNAPSHOT_HEIGHTS));
         self.enacted.extend(owed.filter(|_| self.enacted.is_empty()));
         if !self.enacted.is_empty() {

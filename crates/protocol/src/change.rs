@@ -1,5 +1,7 @@
 //! Changes to a network's seats, keys, addresses, shards, stakes and rules, and the motions that ask for them.
 
+mod index;
+
 use crate::{
     Arrival, Digest, Election, Extension, HexBytes, Identity, IdentityError, MAX_AMOUNT,
     MAX_SHARDS, MAX_VALIDATORS, Payroll, Release, Rules, RulesError, Seats, StakeChange, Statement,

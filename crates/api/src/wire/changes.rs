@@ -138,20 +138,12 @@ impl Holder {
     }
 }
 
-/// Without the slate that an election has gained since.
-fn as_signed(motion: &Motion) -> Motion {
-    let is_election = Election::named_by(&motion.changes).is_some();
-    let signed =
-        motion.changes.iter().filter(|it| !is_election || matches!(it, Change::Extension(_)));
-    Motion { changes: signed.cloned().collect(), ..*motion }
-}
-
 impl MotionEntry {
     /// In the order of [`MotionPage::motions`].
     pub fn all(ledger: &Ledger) -> impl Iterator<Item = Self> {
         let passed = ledger.scheduled().iter().map(|passed| Self {
             id: passed.id,
-            motion: as_signed(&passed.motion),
+            motion: Motion { changes: passed.motion.signed_changes().to_vec(), ..*passed.motion },
             stage: Stage::Passed { height: passed.height },
         });
         passed.chain(ledger.open_motions().map(|open| Self {

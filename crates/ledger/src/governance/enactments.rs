@@ -1,5 +1,5 @@
-//! Which of a seat's latest motions have come into force. A handover names only their changes, and the
-//! same change may be made more than once.
+//! Which of a seat's latest motions have come into force. A handover from before protocol 7 names only
+//! their changes, and the same change may be made more than once.
 
 use serde::{Deserialize, Serialize};
 

@@ -85,11 +85,11 @@ fn a_motion_passes_with_a_quorum_of_seats_and_takes_effect_at_its_height() {
     assert_eq!((heights(&net), net.ledger.coming_rules()), (vec![128], rules.clone()));
     assert_eq!(net.ledger.wants_petition(&approvals(&motion, 25..26)[0]), Ok(false));
     net.ledger.govern(127, &[]);
-    assert_eq!((net.ledger.handover(), net.ledger.rules().checkers), (None, 5));
+    assert_eq!((net.enacted(), net.ledger.rules().checkers), (None, 5));
     net.ledger.govern(128, &[]);
-    assert_eq!((net.ledger.handover(), net.ledger.rules()), (Some(&changes[..]), &rules));
+    assert_eq!((net.enacted(), net.ledger.rules()), (Some(&changes[..]), &rules));
     net.ledger.govern(129, &[]);
-    assert_eq!((net.ledger.handover(), heights(&net)), (None, vec![]));
+    assert_eq!((net.enacted(), heights(&net)), (None, vec![]));
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn the_first_rotation_wins_and_a_quorum_overrides_it() {
     pass_motion(&mut net, &[keys(3, 1)]);
     assert_eq!(propose(&mut net, 3, &[moved(3)]), Err(Denial::KeysAreChanging(64)));
     net.ledger.govern(64, &[]);
-    assert_eq!(net.ledger.handover().unwrap(), [keys(3, 0), keys(3, 1)]);
+    assert_eq!(net.enacted().unwrap(), [keys(3, 0), keys(3, 1)]);
 }
 
 #[test]
@@ -340,7 +340,7 @@ fn motions_that_were_approved_together_outlast_their_authors_and_approvers() {
     for (era, motion) in (0..).zip(&motions) {
         net.ledger.govern(era * 64 + 2, &motions.each_ref().map(arrivals).concat());
         net.ledger.govern(era * 64 + 64, &[]);
-        assert_eq!(net.ledger.handover(), Some(motion.changes()));
+        assert_eq!(net.enacted(), Some(motion.changes()));
         net.ledger.govern(era * 64 + 65, &Vec::from_iter(net.ledger.novices().map(custody)));
     }
 }

@@ -162,6 +162,6 @@ fn a_successor_can_neither_withdraw_nor_replace_its_predecessors_approved_motion
         net.ledger.govern(1, &arrivals(&old));
         net.call_roll(48);
         [63, 64].into_iter().for_each(|height| _ = net.ledger.govern(height, &[]));
-        assert_eq!(net.ledger.handover(), Some(&changes[..]));
+        assert_eq!(net.enacted(), Some(&changes[..]));
     }
 }

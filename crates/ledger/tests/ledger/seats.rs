@@ -378,7 +378,7 @@ fn a_vacating_has_its_notice_and_goes_before_other_seats_own_motions() {
     net.ledger.govern(127, &[motion(&net, 1, &moving)]);
     for (height, changes) in [(128, [vacate(6)]), (192, moving)] {
         net.ledger.govern(height, &[]);
-        assert_eq!(net.ledger.handover(), Some(&changes[..]));
+        assert_eq!(net.enacted(), Some(&changes[..]));
     }
 }
 

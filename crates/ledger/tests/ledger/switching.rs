@@ -34,7 +34,7 @@ fn a_quorum_cannot_switch_until_half_of_the_rest_are_ready_too_whatever_shards_a
     net.ledger.govern(67, &all);
     assert_eq!(net.ledger.open_motions().count(), 5, "only those for the other release stay");
     net.ledger.govern(128, &[]);
-    assert_eq!(net.ledger.handover(), Some(&signal(6)[..]));
+    assert_eq!(net.enacted(), Some(&signal(6)[..]));
 }
 
 #[test]

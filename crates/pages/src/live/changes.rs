@@ -43,6 +43,7 @@ pub fn notice(ledger: &Ledger) -> Markup {
 }
 
 fn list(changes: &[Change], before: &Rules) -> Markup {
+    let changes = changes.iter().filter(|change| !change.is_index());
     html! { ul.changes { @for change in changes { li { (describe_change(change, before)) } } } }
 }
 

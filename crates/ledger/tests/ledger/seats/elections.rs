@@ -65,7 +65,7 @@ fn nine_hundred_give_way_to_a_thousand_others_at_one_handover() {
     let slate = [each(0..900, given), each(900..1000, add)].concat();
     net.elect(&slate);
     assert!(net.try_handover(64, everyone));
-    assert_eq!(net.ledger.handover().unwrap()[2..], slate);
+    assert_eq!(net.enacted().unwrap()[2..], slate);
     assert_eq!((net.ledger.rules().validators, net.ledger.open_motions().count()), (1000, 0));
 }
 
@@ -192,4 +192,18 @@ fn leavers_answer_for_their_reports_until_the_elected_are_ready_and_cannot_draw_
     assert!(net.try_handover(192, everyone));
     let verdict = net.read_all(&Vec::from_iter(0..7), later, valid(400)).verdicts.pop();
     assert_eq!(verdict.map(|it| it.decision), Some(Decision::Accept));
+}
+
+/// No seat is then older than the block, as after an upgrade from lanes that signed plain reports.
+#[test]
+fn a_block_that_is_open_as_every_seat_changes_hands_can_be_disputed() {
+    let mut net = Net::new(7, 1, 2);
+    net.elect(&each(0..7, given));
+    let block = net.submit();
+    assert!(net.try_handover(64, everyone));
+    net.log(&[report(0, block, valid(400)), report(1, block, timeout())]);
+    let others = Vec::from_iter(2..7);
+    net.read_all(&others, block, valid(400));
+    let verdict = net.report_all(&others, block, valid(400).guarded()).verdicts.pop();
+    assert_eq!(verdict.map(|it| (it.decision, it.slashed)), Some((Decision::Accept, vec![1])));
 }
