@@ -55,6 +55,10 @@ struct Choices {
     /// Propose and approve whatever makes the validators, stakes and shards match this JSON file
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
+    /// A folder with later releases' programs. The node executes one when the network switches to it
+    /// [default: staged-releases]
+    #[arg(long, value_name = "DIR")]
+    staged: Option<PathBuf>,
     /// Known only to be refused with the step that replaces it.
     #[arg(long, hide = true)]
     previous: Option<PathBuf>,
@@ -93,6 +97,7 @@ pub struct Config {
     pub lanes: LaneCount,
     pub join: bool,
     pub roster: Option<PathBuf>,
+    pub staged: PathBuf,
     pub adopt: bool,
     /// See [`lattice_execution::Confinement::Off`].
     pub unconfined: bool,
@@ -126,6 +131,7 @@ impl Config {
             lanes: flags.lanes.or(file.lanes).unwrap_or_default(),
             join: flags.join || file.join,
             roster: flags.roster.or(file.roster.map(|at| home.join(at))),
+            staged: flags.staged.unwrap_or(at_home(file.staged, "staged-releases")),
             adopt: flags.adopt || file.adopt,
             unconfined: flags.unconfined || file.unconfined,
             log_format: flags.log_format.or(file.log_format).unwrap_or_default(),
@@ -143,6 +149,7 @@ impl Config {
             ("genesis", absolute(&self.genesis)?),
             ("data", absolute(&self.data)?),
             ("signing_record", absolute(record)?),
+            ("staged", absolute(&self.staged)?),
             ("listen", listen.to_string()),
             ("api", self.api.to_string()),
             ("log_format", format.get_name().into()),

@@ -8,10 +8,12 @@ use rustix::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Read, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt, fchown},
-    path::Path,
+    path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard},
 };
 use tempfile::NamedTempFile;
 
@@ -22,14 +24,28 @@ pub fn name(path: &Path) -> String {
     if path == STANDARD_INPUT { "standard input".into() } else { path.display().to_string() }
 }
 
+/// What has come through pipes. A pipe gives its text once, but a node looks for its key again, and so
+/// does the next release's program.
+pub fn piped() -> MutexGuard<'static, BTreeMap<PathBuf, String>> {
+    static PIPED: Mutex<BTreeMap<PathBuf, String>> = Mutex::new(BTreeMap::new());
+    PIPED.lock().expect("no holder panics")
+}
+
 pub fn read_text(path: &Path) -> anyhow::Result<String> {
+    if let Some(text) = piped().get(path) {
+        return Ok(text.clone());
+    }
     let text = if path == STANDARD_INPUT {
         let mut bytes = Vec::new();
         io::stdin().read_to_end(&mut bytes).and_then(|_| text::decode(&bytes))
     } else {
         text::read(path)
     };
-    text.with_context(|| format!("cannot read {}", name(path)))
+    let text = text.with_context(|| format!("cannot read {}", name(path)))?;
+    if path == STANDARD_INPUT || path.metadata().is_ok_and(|it| !it.is_file()) {
+        piped().insert(path.into(), text.clone());
+    }
+    Ok(text)
 }
 
 /// `kind` completes "PATH is not ...".

@@ -5,21 +5,16 @@ use anyhow::{Context, anyhow, ensure};
 use lattice_protocol::{HexBytes, Identity, IdentityError, Secret};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
     fs,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::NonZeroU16,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    sync::Mutex,
+    path::Path,
 };
 
 const VERSION: u16 = 1;
 /// With a port, this is as long as a motion's address may be.
 const MAX_NAME_BYTES: usize = 249;
-
-/// A pipe gives its key once, and commands and nodes look for their keys again.
-static PIPED: Mutex<BTreeMap<PathBuf, Secret>> = Mutex::new(BTreeMap::new());
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,17 +48,17 @@ pub fn write_secret(path: &Path, secret: &Secret, model: Option<&Path>) -> anyho
 }
 
 pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
-    let piped = || PIPED.lock().expect("no holder panics");
-    if let Some(secret) = piped().get(path) {
-        return Ok(secret.clone());
-    }
-    let name = path.display();
+    let (name, was_checked) = (path.display(), files::piped().contains_key(path));
     // The parser's own message could quote the secret.
     let file: SecretFile = serde_json::from_str(&files::read_text(path)?).map_err(|error| {
         let expected = r#"{"version": 1, "secret": "<64 hexadecimal digits>"}"#;
         anyhow!("{name} is not a secret key file: line {} does not fit {expected}", error.line())
     })?;
     check_version(path, file.version)?;
+    let secret = Secret::from_seed(file.secret);
+    if was_checked {
+        return Ok(secret);
+    }
     let metadata = fs::metadata(path).with_context(|| format!("cannot read {name}"))?;
     let mode = metadata.mode() & 0o777;
     ensure!(
@@ -71,10 +66,6 @@ pub fn read_secret(path: &Path) -> anyhow::Result<Secret> {
         "{name} is open to others (mode {mode:o}); run `chmod 600 {name}`, or mount it with mode 0440 \
          for the node's group"
     );
-    let secret = Secret::from_seed(file.secret);
-    if !metadata.is_file() {
-        piped().insert(path.into(), secret.clone());
-    }
     Ok(secret)
 }
 

@@ -169,6 +169,9 @@ impl fmt::Display for Overview {
         if let Some(state) = self.status.roster.as_ref().filter(|it| !it.is_trouble()) {
             writeln!(f, "roster     {state}")?;
         }
+        if let Some(switch) = self.status.switch.as_ref().filter(|it| !it.leaves_it_behind()) {
+            writeln!(f, "switch     {switch}")?;
+        }
         let age = self.status.final_age_ms.map(|ms| format!(", {:.1} s ago", ms as f64 / 1e3));
         writeln!(f, "final      height {height}{}", age.unwrap_or_default())?;
         let node = &self.status.node;

@@ -85,16 +85,13 @@ pub fn may_be_left_behind(stats: &Stats, mismatch: Option<&str>) -> bool {
 /// By a later protocol's certificate, by the handover of a switch, or, if the node has missed that,
 /// by a stall among peers of a later release.
 pub(crate) fn outdated(node: &Handle) -> Option<Outdated> {
-    let Header { view, height, .. } =
-        node.settled().finality.as_ref().map(|it| it.header).unwrap_or_default();
+    let view = node.settled().finality.as_ref().map_or(0, |it| it.header.view);
     let by_peers = || {
         let later = node.mismatch().filter(|it| it.release().is_gt())?;
         may_be_left_behind(&node.stats(), Some(&later.to_string()))
             .then_some(Outdated { protocol: PROTOCOL_VERSION, view })
     };
-    node.outdated()
-        .or_else(|| Outdated::by_switch(node.succession().last()?, height))
-        .or_else(by_peers)
+    node.outdated().or_else(by_peers)
 }
 
 impl History {

@@ -186,13 +186,15 @@ impl Shared {
         })
     }
 
-    /// A node that has lost its seat still serves what it `has`. It cannot say what is missing.
+    /// A node that has lost its seat, or lacks the network's release, still serves what it `has`. It cannot
+    /// say what is missing.
     pub(crate) fn history_that(
         &self,
         has: impl Fn(&History) -> bool,
     ) -> Result<History, ErrorBody> {
         self.history().or_else(|refusal| {
-            let has_left = matches!(self.node.wait(), Some(Wait::Key { .. }));
+            let has_left =
+                matches!(self.node.wait(), Some(Wait::Key { .. } | Wait::Release { .. }));
             Some(History::of(&self.node)).filter(|last| has_left && has(last)).ok_or(refusal)
         })
     }
@@ -302,6 +304,8 @@ impl Shared {
             wait: self.node.wait(),
             departure: self.node.departure(),
             roster: self.node.roster(),
+            switch: self.node.switch(),
+            refused_program: self.node.refused_program(),
             mismatch: self.node.refusal(),
             damage: self.node.archive().damage(),
             disk: self.space.latest(),

@@ -126,6 +126,7 @@ pub(crate) struct Published {
     pub departure: Option<Departure>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
+    pub switching: crate::switching::Shown,
     /// From a client, until the node's next tick.
     pub testimony: Option<crate::Testimony>,
     pub past_committees: Arc<crate::PastCommittees>,
@@ -171,6 +172,7 @@ impl Handle {
             departure: None,
             fork: None,
             outdated: None,
+            switching: <_>::default(),
             testimony: None,
             past_committees: <_>::default(),
             roster: None,

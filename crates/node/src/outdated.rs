@@ -25,11 +25,11 @@ impl Outdated {
         (protocol > PROTOCOL_VERSION).then_some(Self { protocol, view })
     }
 
-    /// This stops no node, which must still pass the handover on and serve it to the next release.
-    pub fn by_switch(handover: &Handover, height: u64) -> Option<Self> {
-        let next = Release::named_by(&handover.changes).filter(|&next| next > THIS_RELEASE)?;
-        let stands = !Release::has_lapsed(handover.header.height, height);
-        stands.then_some(Self { protocol: next.protocol, view: handover.view })
+    /// If the era that it begins is a later release's.
+    pub(crate) fn by_handover(handover: &Handover) -> Option<Self> {
+        let named = Release::named_by(&handover.changes).map_or(0, |next| next.protocol);
+        let protocol = named.max(handover.header.version);
+        (protocol > PROTOCOL_VERSION).then_some(Self { protocol, view: handover.view })
     }
 
     pub fn names_a_later_protocol(&self) -> bool {
@@ -44,7 +44,7 @@ impl fmt::Display for Outdated {
             true => write!(
                 f,
                 "the network runs protocol {protocol} in view {view}, and this build knows none \
-                 after {PROTOCOL_VERSION}: the node is outdated, and takes no part until it is upgraded"
+                 after {PROTOCOL_VERSION}: the node is outdated, and takes no part until that release is staged or installed"
             ),
             false => write!(
                 f,

@@ -4,6 +4,7 @@ use crate::{
     Fork,
     chain::Snapshot,
     released_votes::{EngineWrite, ReleasedCertificate},
+    storage::BatchVerdicts,
 };
 use lattice_ordering::{Batch, CertifiedBallot, HoldNote, Mark};
 use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
@@ -31,6 +32,7 @@ pub enum Record {
     ReleasedHold(HoldNote),
     /// As `CertifiedBallot`, but signed under this id, after history was given up.
     Continued(Digest, CertifiedBallot),
+    Verdicts(BatchVerdicts),
 }
 
 impl Record {

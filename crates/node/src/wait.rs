@@ -30,6 +30,8 @@ pub enum Wait {
     Hold { seconds_left: u64 },
     /// A quorum has given up the history in the node's genesis file, and has gone on under a new one.
     Genesis,
+    /// The network has switched to a release with this protocol.
+    Release { protocol: u16 },
 }
 
 impl Wait {
@@ -91,6 +93,11 @@ impl fmt::Display for Wait {
                 f,
                 "the network has been continued under a new genesis file, so this node takes no \
                  part. Get that file from another operator, and start the node with it"
+            ),
+            Self::Release { protocol } => write!(
+                f,
+                "the network has switched to protocol {protocol}, so this program takes no more \
+                 part. The node goes on as that release's program as soon as one is staged"
             ),
             Self::Key { era } => write!(
                 f,

@@ -7,7 +7,7 @@ mod logs;
 mod relay;
 
 pub use ending::exit_soon;
-pub use logs::{LogFormat, LogWriter, init_logs};
+pub use logs::{LogFormat, LogWriter, flush as flush_logs, init_logs};
 pub use relay::Relay;
 pub use tracing::Level;
 
@@ -28,7 +28,7 @@ use tokio::{
 /// A process that is to carry a validator or a follower.
 pub struct Process {
     stop: oneshot::Receiver<&'static str>,
-    /// The last height that the previous release showed, if this process ran that until the switch.
+    /// See [`lattice_node::Node::take_over`].
     pub taken_over_at: Option<u64>,
     /// See [`lattice_node::Node::note_first_start`].
     pub is_first_start: bool,
@@ -71,10 +71,8 @@ impl Process {
                 .with_context(|| format!("cannot serve HTTP on {api_address}"))?;
             let api = listener.local_addr()?;
             let (handle, mut node) = lattice_node::start(setup)?;
-            // Older files could have been moved into place while the previous release ran.
-            let recovered = handle.settled().finality.as_ref().map(|it| it.header.height);
-            if self.taken_over_at.is_some() && recovered >= self.taken_over_at {
-                node.take_over();
+            if let Some(height) = self.taken_over_at {
+                node.take_over(height);
             }
             if self.is_first_start {
                 node.note_first_start();

@@ -1,6 +1,6 @@
 //! A network's agreement to switch to another release (`docs/upgrades.md`).
 
-use crate::{Change, Extension, Rules, SNAPSHOT_HEIGHTS};
+use crate::{Change, Extension, Rules};
 
 const TAG: &[u8] = b"release";
 
@@ -31,11 +31,6 @@ impl Release {
     /// A quorum, and half of those that it can spare. The rest drop out at the switch.
     pub fn ready_needed(rules: &Rules) -> usize {
         rules.quorum() + rules.faulty() / 2
-    }
-
-    /// Whether the old release has `reached` so far past a switch that a quorum must have gone back.
-    pub fn has_lapsed(switch_height: u64, reached: u64) -> bool {
-        reached.saturating_sub(switch_height) > SNAPSHOT_HEIGHTS
     }
 }
 

@@ -165,7 +165,15 @@ impl Survey {
             );
         }
         let takes_part = |it: &&Status| {
-            !matches!(it.wait, Some(Wait::Key { .. } | Wait::Handovers { .. } | Wait::Genesis))
+            !matches!(
+                it.wait,
+                Some(
+                    Wait::Key { .. }
+                        | Wait::Handovers { .. }
+                        | Wait::Genesis
+                        | Wait::Release { .. }
+                )
+            )
         };
         let up = self.validators().map(|(_, status)| status).filter(takes_part);
         let up = BTreeSet::from_iter(up.map(|it| it.validator)).len() as u64;
@@ -177,6 +185,12 @@ impl Survey {
                     return Some(format!(
                         "{node} lacks its seat or its key in era {era}, so it has not heard what the \
                          validators have made since: use a folder of theirs"
+                    ));
+                }
+                Wait::Release { protocol } => {
+                    return Some(format!(
+                        "{node} has stopped at the switch to protocol {protocol}, so it has not heard \
+                         what the validators have made since: use a folder of theirs"
                     ));
                 }
                 // Such a node has heard a quorum, or is among the other doubts.

@@ -3,7 +3,7 @@
 use crate::following::UpstreamStatus;
 use bytesize::ByteSize;
 use lattice_execution::LaneFigures;
-use lattice_node::{Departure, Fork, Outdated, RosterState, Stats, Wait};
+use lattice_node::{Departure, Fork, Outdated, RosterState, Stats, Switch, Wait};
 use lattice_protocol::{Committee, Digest, Rules, ValidatorId};
 use nix::sys::{
     resource::{UsageWho, getrusage},
@@ -85,6 +85,12 @@ pub struct Status {
     /// Left out unless the node follows a roster file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub roster: Option<RosterState>,
+    /// Left out unless a validator has a later release's program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch: Option<Switch>,
+    /// Why a file among the node's staged programs is of no use. Left out if there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refused_program: Option<String>,
     /// If a peer with another genesis or protocol version was heard just now, what differs.
     pub mismatch: Option<String>,
     /// What is damaged in the data folder, until the node has repaired it.

@@ -73,6 +73,8 @@ impl Status {
             self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
             self.roster_trouble(),
+            self.switch.as_ref().filter(|it| it.leaves_it_behind()).map(<_>::to_string),
+            self.refused_program.clone(),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane
                 .last_crash

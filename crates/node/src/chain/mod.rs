@@ -2,11 +2,13 @@
 
 mod pile;
 mod replay;
+mod retired;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use pile::Pile;
 pub use replay::replay;
+pub use retired::is_retired;
 pub use state::State;
 
 use crate::{NodeError, Settled, log_time::Drift};
@@ -81,7 +83,8 @@ fn stakes_in(ledger: &Ledger) -> impl Iterator<Item = u64> {
 pub enum Lineage {
     /// The unsettled batches that lead to it, itself included, oldest first.
     Whole(Vec<Digest>),
-    /// `missing` is not held. `anchor` is the newest snapshot height on the way, if any.
+    /// `missing` is not held, or its child [`is_retired`].
+    /// `anchor` is the newest snapshot height on the way, if any.
     Broken { missing: Digest, anchor: Option<Header> },
     /// It is at or below the settled height, or on a branch that lost.
     Stale,
@@ -215,6 +218,9 @@ impl Chain {
             if header.height.is_multiple_of(SNAPSHOT_HEIGHTS) {
                 anchor.get_or_insert(*header);
             }
+            if is_retired(header) {
+                return Lineage::Broken { missing: header.parent, anchor };
+            }
             way.push(digest);
             digest = header.parent;
         }
@@ -226,7 +232,11 @@ impl Chain {
         self.states.iter().chain([&self.settled]).find(|state| state.digest == *digest)
     }
 
-    /// Those of the batches that are executed and not settled, as far as their states are at hand.
+    /// Those of the batches that are executed and not settled, as far as they are at hand.
+    pub fn unsettled_states(&self) -> impl Iterator<Item = &Arc<State>> {
+        self.states.iter()
+    }
+
     pub fn unsettled_verdicts(&self) -> impl Iterator<Item = &Verdict> {
         self.states.iter().flat_map(|state| &state.effects.verdicts)
     }

@@ -1,6 +1,6 @@
 //! What executing one batch gives: the ledger, and the header that commits to it.
 
-use super::{SNAPSHOT_HEIGHTS, stakes_in};
+use super::{SNAPSHOT_HEIGHTS, retired::FIRST_UNFROZEN_PROTOCOL, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_frozen::FrozenLedger;
@@ -80,7 +80,7 @@ impl State {
     /// From the bytes that `header.snapshot` names.
     pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> Option<Self> {
         let bytes = SnapshotParts::read(bytes).map_or(bytes, |parts| parts.encoded);
-        if header.version == PROTOCOL_VERSION {
+        if (FIRST_UNFROZEN_PROTOCOL..=PROTOCOL_VERSION).contains(&header.version) {
             let (ledger, verdicts) = postcard::from_bytes(bytes).ok()?;
             return Some(Self::at(header, Hashed::Current(ledger), verdicts, now));
         }

@@ -1,7 +1,7 @@
 //! A node whose files rot, while it runs or while it is down.
 
 use crate::cluster::{Cluster, pass};
-use lattice_node::{Message, Tap, anchor_in};
+use lattice_node::{Message, Tap, anchor_in, verdicts_in_journal};
 use lattice_protocol::{Change, Digest, ValidatorId, VoteKind};
 use lattice_store::{DataFile, Disk, MemoryDisk};
 use std::{
@@ -110,6 +110,37 @@ async fn a_folder_alone_keeps_what_its_node_has_just_served_through_a_power_cut(
         served = count;
     }
     assert!(served >= 40, "{served}");
+}
+
+/// A later release has none of this one's rules. The run passes snapshots, new journals and a restart.
+#[tokio::test(start_paused = true)]
+async fn what_a_node_has_just_served_can_be_read_from_its_journal_without_executing_a_batch() {
+    let mut cluster = Cluster::started(4);
+    pass(5).await;
+    let (mut served, mut before_restart) = (0, 0);
+    for step in 0..60_000 {
+        if step % 1700 == 0 || step % 2300 == 0 {
+            cluster.submit_round();
+        }
+        if step == 30_000 {
+            before_restart = served;
+            cluster.kill(0);
+            cluster.start(0, None);
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let count = cluster.node(0).settled().finality.as_ref().map(|it| it.header.verdict_count);
+        if count > Some(served) {
+            // The journal writes only as it syncs. A power cut can take the note that says what is final.
+            let folder = Arc::new(cluster.machines[0].disk.copy());
+            let read = verdicts_in_journal(&cluster.committee, folder).unwrap();
+            let all = cluster.served(0);
+            let first = read.first().expect("the journal has no verdict").sequence;
+            assert!(read.starts_with(&all[first as usize..]), "at {step} ms");
+        }
+        served = count.unwrap_or(served);
+    }
+    assert!(0 < before_restart && before_restart < served, "{before_restart}, {served}");
+    assert!(cluster.height(0) > 128);
 }
 
 /// Sends out the folder as it is at each finalize vote, with that vote's header.

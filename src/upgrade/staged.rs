@@ -1,0 +1,146 @@
+//! The folder in which an operator puts later releases' programs, under any names.
+
+use super::{
+    handoff,
+    ratchet::Mark,
+    rights,
+    trial::{self, Card, Trial},
+};
+use anyhow::{Context, bail, ensure};
+use lattice_node::Staging;
+use lattice_protocol::PROTOCOL_VERSION;
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    fs::{self, Metadata},
+    io::ErrorKind,
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+/// The cause may lie outside the file: in its folder's rights, the settings, or a journal being rewritten.
+const TRIED_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// When a file or its rights last changed, and which file that is.
+type Stamp = (i64, i64, u64, u64);
+
+fn stamp_of(file: &Metadata) -> Stamp {
+    (file.ctime(), file.ctime_nsec(), file.ino(), file.len())
+}
+
+struct Tried {
+    stamp: Stamp,
+    at: Instant,
+    outcome: anyhow::Result<Trial>,
+}
+
+impl Tried {
+    /// An earlier switch leaves its program there, which may refuse today's files.
+    fn refusal(&self) -> Option<String> {
+        match &self.outcome {
+            Ok(trial) => {
+                trial.objection.clone().filter(|_| trial.release.protocol > PROTOCOL_VERSION)
+            }
+            Err(cause) => Some(format!("{cause:#}")),
+        }
+    }
+}
+
+/// One that may be executed as long as it does not change.
+#[derive(Clone)]
+pub struct Program {
+    path: PathBuf,
+    stamp: Stamp,
+}
+
+impl Program {
+    /// Returns only if that fails. The process keeps its id, so no supervisor sees a stop.
+    pub fn execute(&self, ready_at: Option<u64>) -> anyhow::Result<Infallible> {
+        let name = self.path.display();
+        rights::check(&self.path)?;
+        ensure!(stamp_of(&fs::metadata(&self.path)?) == self.stamp, "{name} has just changed");
+        let mut command = handoff::command(&self.path, ready_at)?;
+        tracing::info!(program = %name, "executing the staged program");
+        lattice_process::flush_logs();
+        Err(command.exec()).with_context(|| format!("cannot execute {name}"))
+    }
+}
+
+pub struct Staged {
+    folder: PathBuf,
+    own: Card,
+    tried: BTreeMap<PathBuf, Tried>,
+    is_unreadable: Option<String>,
+}
+
+impl Staged {
+    pub fn at(folder: PathBuf, own: Card) -> Self {
+        Self { folder, own, tried: BTreeMap::new(), is_unreadable: None }
+    }
+
+    /// Tries what is new there.
+    pub fn look(&mut self) {
+        let mut earlier = std::mem::take(&mut self.tried);
+        let entries = fs::read_dir(&self.folder);
+        let failure = entries.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound);
+        self.is_unreadable =
+            failure.map(|it| format!("cannot read {}: {it}", self.folder.display()));
+        let entries = entries.into_iter().flatten().flatten();
+        // Copying tools and mounted volumes keep their own files under such names.
+        for entry in entries.filter(|it| !it.file_name().as_encoded_bytes().starts_with(b".")) {
+            let path = entry.path();
+            let Ok(file) = fs::metadata(&path).or_else(|_| entry.metadata()) else { continue };
+            let stamp = stamp_of(&file);
+            let holds = |it: &Tried| {
+                it.stamp == stamp && (it.refusal().is_none() || it.at.elapsed() < TRIED_AGAIN_AFTER)
+            };
+            let tried = earlier.remove(&path).filter(holds).unwrap_or_else(|| Tried {
+                stamp,
+                outcome: trial::run(&path, self.own),
+                at: Instant::now(),
+            });
+            self.tried.insert(path, tried);
+        }
+    }
+
+    fn trials(&self) -> impl Iterator<Item = (Program, &Trial)> {
+        self.tried.iter().filter_map(|(path, Tried { stamp, outcome, .. })| {
+            Some((Program { path: path.clone(), stamp: *stamp }, outcome.as_ref().ok()?))
+        })
+    }
+
+    /// The newest file of each later protocol that has passed its trial.
+    fn fit(&self) -> BTreeMap<u16, (Program, &Trial)> {
+        let mut fit = Vec::from_iter(self.trials().filter(|(_, it)| it.objection.is_none()));
+        fit.sort_by_key(|(program, _)| program.stamp);
+        let by_protocol = fit.into_iter().map(|it| (it.1.release.protocol, it));
+        by_protocol.filter(|&(protocol, _)| protocol > PROTOCOL_VERSION).collect()
+    }
+
+    pub fn programs(&self) -> BTreeMap<u16, Program> {
+        self.fit().into_iter().map(|(protocol, (program, _))| (protocol, program)).collect()
+    }
+
+    pub fn staging(&self) -> Staging {
+        let refused = self.tried.iter().find_map(|(path, tried)| {
+            Some(format!("the staged file {} is ignored: {}", path.display(), tried.refusal()?))
+        });
+        let release = self.fit().into_values().next().map(|(_, trial)| trial.release);
+        Staging { release, refusal: self.is_unreadable.clone().or(refused) }
+    }
+
+    /// For a start of the installed program after a switch. Returns only if that fails.
+    pub fn pass_on(&mut self, used: &Mark) -> anyhow::Result<Infallible> {
+        self.look();
+        // The program itself says best what it has against the files.
+        let programs = self.trials().filter(|(_, it)| it.release.protocol == used.release.protocol);
+        let best = programs.max_by_key(|(program, it)| (it.objection.is_none(), program.stamp));
+        if let Some((program, _)) = best {
+            return program.execute(None);
+        }
+        let hint = self.staging().refusal;
+        let hint = hint.unwrap_or(format!("{} has no program of it", self.folder.display()));
+        bail!("{}, or stage it ({hint})", used.refusal())
+    }
+}
