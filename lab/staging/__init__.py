@@ -1,0 +1,1 @@
+"""Switches of release by a staged program, on real processes."""
