@@ -3,7 +3,7 @@
 use crate::bench::*;
 use lattice_execution::{Fault, LaneFigures, Output, Place, Runner};
 use lattice_ledger::Band;
-use lattice_planner::{Duty, DutyKind};
+use lattice_planner::{Agenda, Duty, DutyKind};
 use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -179,8 +179,23 @@ fn another_lane_says_the_hello_of_one_without_a_worker() {
     let mut lanes = lanes(3, &[]);
     lanes[0].script().has_no_worker = true;
     let hellos = lanes.iter_mut().map(|bench| {
-        bench.lane.observe(lattice_planner::Agenda { hello_due: true, ..<_>::default() });
+        bench.lane.observe(Agenda { hello_due: true, ..<_>::default() });
         bench.drain().len()
     });
     assert_eq!(Vec::from_iter(hellos), [0, 1, 0]);
+}
+
+#[test]
+fn a_lane_that_gets_its_worker_late_does_not_repeat_anothers_hello() {
+    let mut lanes = lanes(2, &[]);
+    let mut hellos = |first_has_worker: bool, called_us| {
+        lanes[0].script().has_no_worker = !first_has_worker;
+        Vec::from_iter(lanes.iter_mut().map(|bench| {
+            bench.lane.observe(Agenda { hello_due: true, called_us, ..<_>::default() });
+            bench.drain().len()
+        }))
+    };
+    assert_eq!(hellos(false, None), [0, 1]);
+    assert_eq!(hellos(true, None), [0, 0]);
+    assert_eq!(hellos(true, Some(5)), [1, 0]);
 }
