@@ -1,7 +1,7 @@
 //! The exit codes that `docs/operating.md` lists.
 
 use lattice_api::client::ClientError;
-use lattice_testnet::{run::StartError, tell};
+use lattice_wording::tell;
 use rustix::io::Errno;
 use std::{io, process::ExitCode};
 
@@ -52,8 +52,7 @@ pub fn report(error: anyhow::Error) -> ExitCode {
     }
     let is_transient = error.downcast_ref().is_some_and(ClientError::is_transient);
     let mut causes = error.chain().filter_map(|cause| Errno::from_io_error(cause.downcast_ref()?));
-    let is_unavailable = error.is::<Unavailable>()
-        || error.is::<StartError>()
-        || causes.any(|cause| PASSING_ERRORS.contains(&cause));
+    let is_unavailable =
+        error.is::<Unavailable>() || causes.any(|cause| PASSING_ERRORS.contains(&cause));
     ExitCode::from(if is_transient || is_unavailable { UNAVAILABLE } else { BAD_INPUT })
 }

@@ -2,7 +2,7 @@ use crate::{files, output};
 use anyhow::{Context, ensure};
 use lattice_protocol::Rules;
 use lattice_rules::{Case, CaseReport, CaseRules};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeMap, path::PathBuf, process::ExitCode};

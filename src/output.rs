@@ -2,7 +2,7 @@
 
 use lattice_api::wire::{VerdictSummary, word};
 use lattice_protocol::Reason;
-use lattice_testnet::printable;
+use lattice_wording::printable;
 use serde::Serialize;
 use std::{
     fmt::Display,

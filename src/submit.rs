@@ -13,7 +13,7 @@ use lattice_execution::Executor;
 use lattice_protocol::{
     Block, Change, Committee, Decision, Digest, HexBytes, Reason, Secret, Signed, Succession,
 };
-use lattice_testnet::{scenario::parse_period, tell};
+use lattice_wording::{parse_period, tell};
 use serde::Serialize;
 use std::{
     cell::Cell, collections::BTreeSet, fmt, path::PathBuf, process::ExitCode, time::Duration,

@@ -7,8 +7,7 @@ use super::{
 use crate::{files, keyring::KeyFiles, output::Output};
 use anyhow::{anyhow, ensure};
 use lattice_protocol::{Approval, Change, Digest, Motion, Signed, Succession};
-use lattice_testnet::scenario::check_rules;
-use lattice_testnet::tell;
+use lattice_wording::{check_rules, tell};
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,

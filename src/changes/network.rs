@@ -17,7 +17,7 @@ use lattice_protocol::{
     Approval, Change, Committee, Digest, Motion, Petition, Proposal, Release, Rules, Secret,
     Signed, StakeChange, Succession, ValidatorId,
 };
-use lattice_testnet::{scenario::parse_period, tell};
+use lattice_wording::{parse_period, tell};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},

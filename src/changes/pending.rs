@@ -6,7 +6,7 @@ use super::{
 };
 use crate::output::Output;
 use lattice_protocol::{Digest, Motion};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use std::{path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]

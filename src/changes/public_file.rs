@@ -3,7 +3,7 @@
 use super::network::{Network, Operator};
 use crate::{files, key_files::PublicFile, keyring::KeyFiles};
 use lattice_protocol::{Change, Identity};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 
 /// Brings it up to the operator's seat, with the changes that it has just made. They stand whatever
 /// happens here, so a file that cannot be written is only reported.

@@ -6,7 +6,7 @@ use super::{
 use crate::{key_files::parse_reachable, keyring::KeyFiles, output::Output};
 use lattice_api::client::ClientError;
 use lattice_protocol::{Change, ValidatorId};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use serde::Serialize;
 use std::{fmt, path::PathBuf, process::ExitCode};
 

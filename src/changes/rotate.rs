@@ -6,7 +6,7 @@ use crate::{keyring::KeyFiles, output::Output};
 use anyhow::Context;
 use lattice_api::wire::Holder;
 use lattice_protocol::{Change, Identity, Secret, ValidatorId};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, path::PathBuf, process::ExitCode};
 

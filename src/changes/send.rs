@@ -2,7 +2,7 @@ use super::{network::Access, past, shown::Shown};
 use crate::{exit::Unavailable, files, output::Output};
 use anyhow::ensure;
 use lattice_protocol::{Approval, Signed};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use std::{collections::BTreeSet, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]

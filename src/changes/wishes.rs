@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::wire::rule_values;
 use lattice_ledger::with_fitting_rules;
 use lattice_protocol::{Change, Identity, MAX_MOTION_CHANGES, Rules, StakeChange, ValidatorId};
-use lattice_testnet::scenario::{RulesTable, check_rules};
+use lattice_wording::{RulesTable, check_rules};
 use std::collections::BTreeSet;
 
 #[derive(Clone, clap::Args)]

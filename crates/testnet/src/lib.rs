@@ -18,7 +18,6 @@ pub mod stalling;
 mod steward;
 pub mod summary;
 pub mod sweep;
-mod tell;
 pub mod validator;
 
-pub use tell::printable;
+pub use lattice_wording::tell;

@@ -9,7 +9,7 @@ pub fn check_rules(rules: &Rules) -> Result<(), String> {
 }
 
 /// A scenario may have any rules that a running network can have, to show what they do.
-pub(super) fn check_scenario_rules(rules: &Rules) -> Result<(), String> {
+pub fn check_scenario_rules(rules: &Rules) -> Result<(), String> {
     explained(rules, rules.validate_v3())
 }
 

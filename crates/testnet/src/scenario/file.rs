@@ -3,10 +3,10 @@
 use super::{
     Amendment, Disk, EVERYONE, Event, Group, Hardware, Kind, Lines, Scenario, Site, Traffic,
     lines::check_round_trips,
-    rules::check_scenario_rules,
     values::{Fraction, Multiplier, Offset, Period, Rate, Time},
 };
-use lattice_protocol::{Factor, LaneCount, MAX_AMOUNT, MAX_SHARDS, Rules};
+use lattice_protocol::{LaneCount, MAX_AMOUNT, MAX_SHARDS, Rules};
+use lattice_wording::{RulesTable, check_scenario_rules};
 use serde::Deserialize;
 use std::{collections::BTreeMap, num::NonZeroU16, ops::Range, time::Duration};
 use toml::Spanned;
@@ -56,20 +56,6 @@ struct NetworkTable {
     checkers: Option<u16>,
     /// Ignored, like `genesis --unpinned`.
     pin_reference: Option<bool>,
-}
-
-#[derive(Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RulesTable {
-    slash_factor: Option<Factor>,
-    back_limit: Option<Period>,
-    check_limit: Option<Period>,
-    overrun: Option<Period>,
-    depth: Option<Period>,
-    floor: Option<Period>,
-    window: Option<Period>,
-    low_penalty_percent: Option<u8>,
-    high_penalty_percent: Option<u8>,
 }
 
 #[derive(Deserialize)]
@@ -304,36 +290,9 @@ impl NetworkTable {
     }
 }
 
-impl RulesTable {
-    pub fn amend(self, usual: Rules) -> Rules {
-        let micros = |time: Option<Period>, usual| time.map_or(usual, |t| t.0.as_micros() as u64);
-        self.amendment().apply(Rules {
-            back_limit_us: micros(self.back_limit, usual.back_limit_us),
-            check_limit_us: micros(self.check_limit, usual.check_limit_us),
-            overrun_us: micros(self.overrun, usual.overrun_us),
-            ..usual
-        })
-    }
-
-    fn amendment(&self) -> Amendment {
-        Amendment {
-            slash_factor: self.slash_factor,
-            depth: self.depth.map(|time| time.0),
-            floor: self.floor.map(|time| time.0),
-            window: self.window.map(|time| time.0),
-            low_penalty_percent: self.low_penalty_percent,
-            high_penalty_percent: self.high_penalty_percent,
-        }
-    }
-}
-
 fn check_amendment(table: Spanned<RulesTable>) -> Result<Amendment, Flaw> {
-    let rules = table.get_ref();
-    if rules.back_limit.or(rules.check_limit).or(rules.overrun).is_some() {
-        let cause = "blocks and lies are planned by back_limit, check_limit and overrun, so a scenario cannot change those";
-        return Err((table.span(), cause.into()));
-    }
-    Ok(rules.amendment())
+    let cause = "blocks and lies are planned by back_limit, check_limit and overrun, so a scenario cannot change those";
+    table.get_ref().amendment().ok_or_else(|| (table.span(), cause.into()))
 }
 
 fn optional<T>(key: &mut Option<Spanned<T>>) -> Option<T> {

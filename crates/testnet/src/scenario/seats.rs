@@ -2,8 +2,9 @@
 //!
 //! A scenario's `rules.validators` counts every machine, whether or not the genesis gives it a seat.
 
-use super::{Event, Kind, Scenario, rules::check_scenario_rules};
+use super::{Event, Kind, Scenario};
 use lattice_protocol::Rules;
+use lattice_wording::check_scenario_rules;
 use std::collections::BTreeSet;
 
 const FEWEST_SEATS: u16 = 4;

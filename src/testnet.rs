@@ -1,0 +1,36 @@
+//! The commands of test networks.
+
+use crate::exit::Unavailable;
+use lattice_testnet::{commands, run, sim, sweep, validator};
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a test network of real processes through a scenario, and audit it
+    Run(run::Args),
+    /// Simulate a scenario in virtual time, with the real rules, ledger and lanes
+    Sim(sim::Args),
+    /// Simulate a scenario on many seeds and settings, and total the figures
+    Sweep(sweep::Args),
+    /// List the built-in scenarios, or print one
+    Scenarios(commands::ScenariosArgs),
+    /// Check a run's records against the promises
+    Audit(commands::AuditArgs),
+    #[command(name = validator::SUBCOMMAND, hide = true)]
+    TestValidator(validator::Args),
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let outcome = match command {
+        Command::Run(args) => run::run(args),
+        Command::Sim(args) => sim::run(args),
+        Command::Sweep(args) => sweep::run(args),
+        Command::Scenarios(args) => commands::scenarios(args),
+        Command::Audit(args) => commands::audit(args),
+        Command::TestValidator(args) => validator::run(args),
+    };
+    outcome.map_err(|error| match error.is::<run::StartError>() {
+        true => Unavailable(format!("{error:#}")).into(),
+        false => error,
+    })
+}
