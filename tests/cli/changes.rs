@@ -37,14 +37,23 @@ async fn lie(folder: &Folder, client: Client) -> ProvedVerdict {
         let block = producer.sign(&network, Block { shard: 0, slot, units: 1000, salt, result });
         let report = dave
             .sign(&network, Report { validator: DAVE, block: block.message.reference(), reading });
-        while client.submit_block(&block).await.unwrap().status == Outcome::Pending {}
-        let proved = loop {
-            _ = client.submit_report(&report).await;
-            match client.verdict(0, slot).await.unwrap() {
-                Some(proved) => break proved,
-                None => tokio::time::sleep(PAUSE).await,
+        // The block's receipt waits for its class, which the lie must precede.
+        let send = async {
+            while client.submit_block(&block).await.unwrap().status == Outcome::Pending {}
+        };
+        let vouch = async {
+            while client.progress(0, slot).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            loop {
+                _ = client.submit_report(&report).await;
+                match client.verdict(0, slot).await.unwrap() {
+                    Some(proved) => break proved,
+                    None => tokio::time::sleep(PAUSE).await,
+                }
             }
         };
+        let ((), proved) = tokio::join!(send, vouch);
         if proved.verdict.slashed == [DAVE] {
             return proved;
         }
