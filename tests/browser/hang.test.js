@@ -23,11 +23,11 @@ test("the report shows the silence and the time without a quorum, and excuses ne
   const { page, problems } = await openTab(t, report);
   await page.goto(report);
   const figures = await page.locator("#figures").innerText();
-  assert.ok(Number(/Time without a quorum\s+(\d+) s or more/.exec(figures)?.[1]) >= 10, figures);
+  assert.ok(Math.abs(Number(/Time without a quorum\s+(\d+) s/.exec(figures)?.[1]) - PAUSE_S) <= 4, figures);
   assert.match(figures, /2 unreachable at times/);
   assert.doesNotMatch(figures, /Longest, with a quorum/);
   assert.equal(await page.locator("#waits .outage rect").count(), 1);
-  assert.match((await page.locator("#waits .outside-fault").textContent()) ?? "", /at least 2 validators/);
+  assert.match((await page.locator("#waits .outside-fault").textContent()) ?? "", /: 2 validators/);
   assert.match(await page.locator("header").innerText(), /, 1 shard, /);
   assert.equal(JSON.parse(readFileSync(join(out, "summary.json"), "utf8")).outage_s, 0);
   await assertFitsAPhone(page);

@@ -5,6 +5,7 @@ mod hosts;
 mod input;
 mod lines;
 mod machines;
+mod outages;
 mod pipes;
 mod small;
 mod stopping;

@@ -85,7 +85,7 @@ impl Stall {
 }
 
 /// Like `2,6-9`.
-fn ranges(validators: &BTreeSet<ValidatorId>) -> String {
+pub fn ranges(validators: &BTreeSet<ValidatorId>) -> String {
     let all = Vec::from_iter(validators.iter().copied());
     let runs = all.chunk_by(|a, b| a + 1 == *b).map(|run| match run {
         [first, .., last] => format!("{first}-{last}"),

@@ -143,7 +143,8 @@ impl Observer {
         let (answers, unreachable) = self.examine(end_s).await;
 
         let tallies = || self.nodes.iter().map(|node| (node.id, locked(&node.tally)));
-        let silences = tallies().flat_map(|(id, tally)| tally.silences(id, end_s));
+        let (silences, unanswered): (Vec<_>, _) =
+            tallies().flat_map(|(id, tally)| tally.silences(id, end_s)).unzip();
         let sightings = locked(&self.sightings);
         let history = std::mem::take(&mut *locked(&self.history));
         let eras = history.iter().flat_map(|one| &one.proof.handovers).map(Into::into).collect();
@@ -154,7 +155,8 @@ impl Observer {
             estimates: std::mem::take(&mut *locked(&self.estimates)).windows(),
             other_alarms: sightings.other_alarms(),
             usage: tallies().map(|(_, tally)| tally.usage()).collect(),
-            silences: silences.chain(unreachable).chain(away).collect(),
+            silences: [silences, unreachable, away].concat(),
+            unanswered,
             eras,
             handovers_s: locked(&self.handovers).iter().map(|&(seen_s, _)| seen_s).collect(),
             ..Measurements::default()

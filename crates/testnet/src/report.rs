@@ -3,10 +3,18 @@
 mod disputes;
 mod waits;
 
-use crate::{audit::Audit, records::Records, summary::Summary};
+use crate::{
+    audit::Audit,
+    records::{Records, Silence},
+    summary::Summary,
+};
+use lattice_api::wire::ranges;
 use lattice_pages::view::{STYLE, counted, document, figures};
 use maud::{Markup, PreEscaped, html};
+use std::{collections::BTreeSet, ops::Range};
 
+/// The plot has them all.
+const MOST_OUTAGES: usize = 20;
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; img-src data:";
 
 pub fn render(records: &Records, summary: &Summary) -> String {
@@ -71,6 +79,9 @@ fn mishaps(records: &Records, summary: &Summary) -> Markup {
         }
         @if summary.outage_s + summary.unexcused_outage_s > 0.0 {
             p.notice { "There was no quorum for " (summary.time_without_quorum()) "." }
+            ul #outages { @for outage in records.observed_outages().into_iter().take(MOST_OUTAGES) {
+                li { (describe(records, outage)) }
+            } }
         }
         @if summary.nodes_silent > 0 {
             p.notice {
@@ -79,6 +90,18 @@ fn mishaps(records: &Records, summary: &Summary) -> Markup {
             }
         }
     }
+}
+
+/// Like "From 10.2 s to 40.1 s, while validators 0-3 were silent."
+fn describe(records: &Records, outage: Range<f64>) -> String {
+    let overlaps = |it: &Silence| it.from_s < outage.end && outage.start < it.until_s;
+    let silent = records.unplanned_silences().into_iter().filter(overlaps).map(|it| it.validator);
+    let cause = match BTreeSet::from_iter(silent) {
+        silent if silent.is_empty() => "as the scenario planned".into(),
+        silent if silent.len() == 1 => format!("while validator {} was silent", ranges(&silent)),
+        silent => format!("while validators {} were silent", ranges(&silent)),
+    };
+    format!("From {:.1} s to {:.1} s, {cause}.", outage.start, outage.end)
 }
 
 fn promises(audit: &Audit) -> Markup {

@@ -12,6 +12,7 @@ mod tally;
 mod verdict;
 mod warnings;
 
+pub use crate::stalls::ranges;
 pub use causes::{alarm_cause, verdict_cause};
 pub use changes::{
     HandoverPage, Holder, MotionEntry, MotionPage, PetitionReceipt, Stage, describe_change,

@@ -36,6 +36,7 @@ pub fn longest_wait_after_heal_s(records: &Records) -> Option<f64> {
 pub fn late_or_guessed(records: &Records) -> Vec<String> {
     let (plan, end_s, excused) = (&records.plan, records.measurements.end_s, records.outages());
     let impossible = Availability::possible(plan).reseated(records.reseatings()).outages(end_s);
+    let observed = records.observed_outages();
     let flaw = |block: &BlockRecord| {
         let waited_s = wait_s(records, &excused, block);
         let holds_whole_life = |outage: &Range<f64>| {
@@ -44,7 +45,13 @@ pub fn late_or_guessed(records: &Records) -> Vec<String> {
         };
         if waited_s > VERDICT_LIMIT.as_secs_f64() {
             let state = if block.final_s.is_some() { "final only" } else { "not final" };
-            Some(format!("{state} after {waited_s:.1} s with a quorum"))
+            let hung_s = waited_s - wait_s(records, &observed, block);
+            Some(match hung_s > 0.0 {
+                true => format!(
+                    "{state} after {waited_s:.1} s, for {hung_s:.1} s of which too many validators hung"
+                ),
+                false => format!("{state} after {waited_s:.1} s with a quorum"),
+            })
         } else if impossible.iter().any(holds_whole_life) {
             Some("submitted and final while no quorum was up and connected".into())
         } else {

@@ -2,7 +2,7 @@
 
 use super::{CONCURRENCY, Node, Observer, locked};
 use crate::records::{Silence, Usage, files};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use lattice_api::wire::Status;
 use lattice_protocol::ValidatorId;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,12 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 
-const INTERVAL_S: f64 = 4.0;
+/// Between polls of one node: as often as this many polls a second allow, within these bounds.
+const POLLS_A_SECOND: f64 = 225.0;
+const LEAST_INTERVAL_S: f64 = 1.0;
+const MOST_INTERVAL_S: f64 = 4.0;
+/// Misses that lie closer together show no more than a lost packet or a busy moment.
+const LEAST_SILENCE_S: f64 = 2.5;
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that has seen nothing become final for this long is cut off, or the network is stuck.
 const STALE_MS: u64 = 5000;
@@ -26,10 +31,18 @@ pub struct Tally {
     /// The counters of the node's current process, and its uptime.
     latest: (Usage, u64),
     total: Usage,
-    /// From the first to the last of the requests that it has left unanswered since. One alone shows
-    /// no more than a lost packet or a busy moment.
+    heard_s: Option<f64>,
+    /// From the first to the last of the requests that it has left unanswered since.
     unanswered: Option<Range<f64>>,
-    silences: Vec<Range<f64>>,
+    silences: Vec<Gap>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Gap {
+    /// Only this can excuse a wait.
+    certain: Range<f64>,
+    /// From midway between its last answer and its first miss, until its next answer.
+    likely: Range<f64>,
 }
 
 /// The tallies that this run's client saved before it died. Without them, its usage and
@@ -55,7 +68,7 @@ fn counters(status: &Status) -> Usage {
 }
 
 impl Tally {
-    fn hear(&mut self, new: Usage, uptime_ms: u64) {
+    fn hear(&mut self, new: Usage, uptime_ms: u64, now_s: f64) {
         let has_restarted = uptime_ms < self.latest.1 || new.cpu_us < self.latest.0.cpu_us;
         let (old, total) =
             (if has_restarted { Usage::default() } else { self.latest.0 }, self.total);
@@ -73,8 +86,16 @@ impl Tally {
             received_bytes: sum(|usage| usage.received_bytes),
             peak_rss_bytes: total.peak_rss_bytes.max(new.peak_rss_bytes),
         };
-        self.silences.extend(self.unanswered.take().filter(|span| !span.is_empty()));
-        self.latest = (new, uptime_ms);
+        self.silences.extend(self.open_gap(now_s));
+        (self.latest, self.heard_s, self.unanswered) = ((new, uptime_ms), Some(now_s), None);
+    }
+
+    fn open_gap(&self, now_s: f64) -> Option<Gap> {
+        let certain = self.unanswered.clone().filter(|it| it.end - it.start >= LEAST_SILENCE_S)?;
+        // It was not asked in a planned stop, or while this client was down.
+        let heard_s = self.heard_s.filter(|at_s| certain.start - at_s <= MOST_INTERVAL_S);
+        let from_s = heard_s.map_or(certain.start, |at_s| at_s.midpoint(certain.start));
+        Some(Gap { certain, likely: from_s..now_s })
     }
 
     fn miss(&mut self, asked_s: f64) {
@@ -90,10 +111,13 @@ impl Tally {
         self.total
     }
 
-    pub fn silences(&self, validator: ValidatorId, end_s: f64) -> Vec<Silence> {
-        let lasting = self.unanswered.iter().filter(|span| !span.is_empty());
-        let spans = self.silences.iter().cloned().chain(lasting.map(|span| span.start..end_s));
-        spans.map(|span| Silence { validator, from_s: span.start, until_s: span.end }).collect()
+    /// Each as far as it is certain, and at its likely length.
+    pub fn silences(&self, validator: ValidatorId, end_s: f64) -> Vec<(Silence, Silence)> {
+        let lasting = self.open_gap(end_s).map(|it| Gap { certain: it.certain.start..end_s, ..it });
+        let silence =
+            |span: Range<f64>| Silence { validator, from_s: span.start, until_s: span.end };
+        let gaps = self.silences.iter().cloned().chain(lasting);
+        gaps.map(|gap| (silence(gap.certain), silence(gap.likely))).collect()
     }
 }
 
@@ -106,7 +130,7 @@ impl Observer {
 
     pub(super) async fn save_tallies(self: Arc<Self>) -> anyhow::Result<()> {
         loop {
-            sleep(Duration::from_secs_f64(INTERVAL_S)).await;
+            sleep(Duration::from_secs_f64(MOST_INTERVAL_S)).await;
             let tallies: Vec<_> =
                 self.nodes.iter().map(|node| locked(&node.tally).clone()).collect();
             files::write_json(&self.out.join(files::TALLIES), &tallies)?;
@@ -114,11 +138,20 @@ impl Observer {
     }
 
     async fn meter_node(&self, node: &Node) {
-        let phase_s = INTERVAL_S * f64::from(node.id) / self.nodes.len() as f64;
+        let count = self.nodes.len() as f64;
+        let usual_s = (count / POLLS_A_SECOND).clamp(LEAST_INTERVAL_S, MOST_INTERVAL_S);
+        let phase_s = usual_s * f64::from(node.id) / count;
         loop {
-            let round = ((self.now_s() - phase_s) / INTERVAL_S).floor() + 1.0;
-            self.sleep_until(round * INTERVAL_S + phase_s).await;
-            self.poll_node(node).await;
+            let round = ((self.now_s() - phase_s) / usual_s).floor() + 1.0;
+            self.sleep_until(round * usual_s + phase_s).await;
+            // A silent node is asked without a break, so that its return is timed too.
+            loop {
+                let asked_s = self.now_s();
+                if !self.poll_node(node).await {
+                    break;
+                }
+                self.sleep_until(asked_s + LEAST_INTERVAL_S).await;
+            }
         }
     }
 
@@ -128,21 +161,26 @@ impl Observer {
     }
 
     pub(super) async fn poll(&self, indexes: &[usize]) {
-        let poll = |&index: &usize| self.poll_node(&self.nodes[index]);
+        let poll = |&index: &usize| self.poll_node(&self.nodes[index]).map(drop);
         stream::iter(indexes).for_each_concurrent(8 * CONCURRENCY, poll).await;
     }
 
-    async fn poll_node(&self, node: &Node) {
+    /// Says whether it is silent without a cause in the plan.
+    async fn poll_node(&self, node: &Node) -> bool {
         let asked_s = self.now_s();
         let status = timeout(TIMEOUT, node.api.status()).await.ok().and_then(Result::ok);
         let is_current = |status: &Status| status.final_age_ms.is_some_and(|age| age < STALE_MS);
         node.is_healthy.store(status.as_ref().is_some_and(|s| s.ready && is_current(s)), Relaxed);
         let (mut tally, now_s) = (locked(&node.tally), self.now_s());
         match status {
-            Some(status) => tally.hear(counters(&status), status.process.uptime_ms),
+            Some(status) => tally.hear(counters(&status), status.process.uptime_ms, now_s),
             None if self.was_stopped(node.id, asked_s..now_s) => {}
-            None => tally.miss(asked_s),
+            None => {
+                tally.miss(asked_s);
+                return true;
+            }
         }
+        false
     }
 
     fn was_stopped(&self, validator: ValidatorId, span: Range<f64>) -> bool {
@@ -162,13 +200,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join(files::TALLIES);
         assert_eq!(recall(&file).count(), 0);
-        let tally = Tally { silences: vec![10.0..30.0, 50.0..60.0], ..Tally::default() };
+        let silences = [10.0..30.0, 50.0..60.0].map(|it| Gap { certain: it.clone(), likely: it });
+        let tally = Tally { silences: silences.into(), ..Tally::default() };
         files::write_json(&file, &[tally]).unwrap();
         let mut recalled = recall(&file).next().unwrap();
         recalled.miss(290.0);
         recalled.miss(294.0);
         let spans: Vec<_> =
-            recalled.silences(0, 310.0).iter().map(|s| s.from_s..s.until_s).collect();
+            recalled.silences(0, 310.0).iter().map(|(s, _)| s.from_s..s.until_s).collect();
         assert_eq!(spans, [10.0..30.0, 50.0..60.0, 290.0..310.0]);
     }
 
@@ -176,24 +215,22 @@ mod tests {
     fn usage_adds_up_over_a_restart_and_leaves_out_the_start_up() {
         let cpu = |cpu_us| Usage { cpu_us, ..Usage::default() };
         let mut tally = Tally::default();
-        tally.hear(cpu(100), 1000);
+        tally.hear(cpu(100), 1000, 0.0);
         tally.restart_count();
-        tally.hear(cpu(130), 6000);
-        tally.hear(cpu(140), 2000);
+        tally.hear(cpu(130), 6000, 5.0);
+        tally.hear(cpu(140), 2000, 9.0);
         assert_eq!(tally.usage(), cpu(170));
     }
 
     #[test]
-    fn a_node_is_down_only_between_requests_that_it_left_unanswered() {
+    fn a_node_is_certainly_down_only_between_requests_that_it_left_unanswered() {
         let mut tally = Tally::default();
-        for missed in [&[4.0][..], &[12.0, 16.0, 20.0]] {
+        for (missed, heard_s) in [(&[4.0][..], 9.0), (&[12.0, 16.0, 20.0], 23.5)] {
             missed.iter().for_each(|&asked_s| tally.miss(asked_s));
-            tally.hear(Usage::default(), 0);
+            tally.hear(Usage::default(), 0, heard_s);
         }
         tally.miss(28.0);
-        assert_eq!(
-            tally.silences(7, 30.0),
-            [Silence { validator: 7, from_s: 12.0, until_s: 20.0 }]
-        );
+        let silence = |from_s, until_s| Silence { validator: 7, from_s, until_s };
+        assert_eq!(tally.silences(7, 30.0), [(silence(12.0, 20.0), silence(10.5, 23.5))]);
     }
 }

@@ -126,7 +126,7 @@ fn outside_faults(records: &Records) -> Bar {
         }
     }
     let validators: BTreeSet<_> = silences.iter().map(|silence| silence.validator).collect();
-    let text = format!("silent, not by plan: at least {}", counted(validators.len(), "validator"));
+    let text = format!("silent, not by plan: {}", counted(validators.len(), "validator"));
     Bar { class: "outside-fault", text, colour: colour::AMBER, spans }
 }
 

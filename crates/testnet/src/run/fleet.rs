@@ -195,8 +195,9 @@ impl<'a> Fleet<'a> {
             Some(_) => Vec::new(),
             None => attendance.excused(self.site.layout.host_of(silence.validator), silence, now_s),
         };
-        measurements.unanswered = std::mem::take(&mut measurements.silences);
-        measurements.silences = measurements.unanswered.iter().flat_map(excused).collect();
+        let certain = std::mem::take(&mut measurements.silences);
+        measurements.silences = certain.iter().flat_map(excused).collect();
+        measurements.unanswered.extend(certain);
         measurements.failed = self.validators();
         measurements.failed.retain(|&validator| loss(validator) == Some(Loss::Failed));
     }

@@ -367,3 +367,13 @@ fn known_issue_a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_di
         assert!(is_brief, "claimed lanes delay later disputes too: {lie:?} against {truth:?}");
     }
 }
+
+#[test]
+fn a_long_first_demonstration_among_ten_ends_with_stake_in_every_seat() {
+    let mut scenario = BuiltIn::find("small").unwrap().scenario();
+    scenario.resize(10).unwrap();
+    scenario.duration = Duration::from_secs(150);
+    let summary = Summary::of(&records_of(scenario));
+    assert!(summary.promises_held && summary.slashes > 0);
+    assert_eq!((summary.seats_replaced, summary.slashes_without_stake), (summary.slashes, 0));
+}

@@ -192,13 +192,11 @@ impl Summary {
 
     pub fn time_without_quorum(&self) -> String {
         let (unexcused, all) = (self.unexcused_outage_s, self.outage_s + self.unexcused_outage_s);
-        // A silence counts only from the first to the last poll that it fell on.
-        let or_more = if self.nodes_silent > 0 { " or more" } else { "" };
         match unexcused > 0.0 {
             true => format!(
-                "{all:.0} s{or_more}. For {unexcused:.0} s of it validators hung, which excuses no wait"
+                "{all:.0} s. For {unexcused:.0} s of it validators hung or were not known to be down, which excuses no wait"
             ),
-            false => format!("{all:.0} s{or_more}"),
+            false => format!("{all:.0} s"),
         }
     }
 
