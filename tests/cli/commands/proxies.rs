@@ -108,13 +108,15 @@ fn a_proxys_own_failure_is_no_bad_input() {
 fn no_command_shows_a_proxys_password() {
     let node = node(|_, _| Some((401, Value::Null)));
     let host = node.strip_prefix("--node ").unwrap();
-    for login in ["me:secret@", "secret@", "https://me:secret@", "me:1/secret@", "me:secret#@"] {
+    for login in ["me:secret@", "secret@", "ftp://me:secret@", "me:1/secret@", "me:secret#@"] {
         let url = format!("{login}{host}");
         for command in [format!("status --node {url}"), format!("follow --upstream {url} {url}")] {
             let said = folder().run(&command, 2);
             assert!(!said.contains("secret"), "{said}");
         }
     }
+    let said = folder().run(&format!("status --node https://me:secret@{host}"), 3);
+    assert!(!said.contains("secret"), "{said}");
     let (folder, upstream) = (folder(), format!("me:secret@{host}"));
     let mut follow = std::process::Command::new(crate::LATTICE);
     follow.args(["follow", "--api", "127.0.0.1:0", "--upstream", &upstream]).current_dir(&folder.0);
