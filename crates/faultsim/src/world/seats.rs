@@ -11,7 +11,7 @@ use crate::{
     process::Process,
 };
 use anyhow::{Result, ensure};
-use lattice_ledger::Obstacle;
+use lattice_ledger::{Obstacle, OpenBlock};
 use lattice_node::Wait;
 use lattice_protocol::{Change, Election, Handover, SNAPSHOT_HEIGHTS};
 use rand::seq::IteratorRandom;
@@ -130,10 +130,13 @@ impl World<'_> {
             handovers.filter_map(|it| Election::named_by(&it.changes)).count()
         };
         while held(self) < asked && self.plan.style != Style::Disaster {
-            let (before, until) = (held(self), self.height() + ELECTION_HEIGHTS);
+            let (before, mut until) = (held(self), self.height() + ELECTION_HEIGHTS);
             let mut grown = (self.height(), self.now);
             while held(self) == before {
                 grown = if self.height() > grown.0 { (self.height(), self.now) } else { grown };
+                if self.is_a_staked_block_parked() {
+                    until = grown.0 + ELECTION_HEIGHTS;
+                }
                 let is_in_time = grown.0 < until && self.now - grown.1 < PROMISED;
                 ensure!(
                     is_in_time,
@@ -145,6 +148,15 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A leaver's report on one holds up any handover until it lapses (G6).
+    fn is_a_staked_block_parked(&self) -> bool {
+        let is_such = |it: &OpenBlock| {
+            it.lapses_us().is_some() && !(it.evidence.is_empty() && it.held.is_empty())
+        };
+        let mut nodes = self.healed.iter().filter_map(|&index| self.machines[index].serving());
+        nodes.next().is_some_and(|it| it.handle.settled().ledger.open_blocks().any(is_such))
     }
 
     fn height(&self) -> u64 {
