@@ -131,6 +131,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         stakes: args.stakes.clone(),
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
         reference_probe_ns: args.reference_probe_ns,
+        probe: None,
         anchors: Vec::new(),
         moved: <_>::default(),
     };
@@ -144,9 +145,9 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     }
     // Last, since it takes seconds.
     if args.reference_probe_ns.is_none() {
-        let measured = probe::measure(executor()).context("give --reference-probe-ns")?;
-        let reference_probe_ns = Some(measured.probe_ns);
-        committee = Committee::new(Genesis { reference_probe_ns, ..committee.genesis().clone() })?;
+        let (measured, probe) = probe::measure(executor()).context("give --reference-probe-ns")?;
+        let (reference_probe_ns, genesis) = (Some(measured.probe_ns), committee.genesis().clone());
+        committee = Committee::new(Genesis { reference_probe_ns, probe, ..genesis })?;
     }
     files::create_json(&out, 0o644, committee.genesis())?;
     let (network, rules) = (*committee.id(), committee.rules());

@@ -1,5 +1,12 @@
-use crate::output::Output;
-use lattice_execution::{Clock, CpuShare, Executor, Reference, Stopwatch, check_cpu_clocks};
+mod record;
+
+pub use record::ProbeFile;
+
+use crate::{output::Output, worker::is_built_in};
+use lattice_execution::{
+    Clock, CpuShare, Executor, Reference, Stopwatch, check_cpu_clocks, weigh_probe,
+};
+use lattice_protocol::Weighing;
 use lattice_testnet::{scenario::parse_period, tell};
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
@@ -28,10 +35,7 @@ pub struct Args {
 struct Measured(Reference);
 
 pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
-    let reference = match args.time {
-        Some(time) => measure_for(executor, time),
-        None => measure(executor),
-    }?;
+    let reference = Reference::measure(&mut stopwatch(executor)?, args.time.unwrap_or(USUAL_TIME));
     args.output.print(&Measured(reference))?;
     if !args.output.json {
         let Reference { scatter, low_ns, high_ns, .. } = reference;
@@ -41,14 +45,16 @@ pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// This machine's probe time, good enough to pin a network's reference by.
-pub fn measure(executor: impl Executor) -> anyhow::Result<Reference> {
-    measure_for(executor, USUAL_TIME)
+/// This machine's probe time, good enough to pin a network's reference by, and the weighing of a chain's probe.
+pub fn measure<E: Executor>(executor: E) -> anyhow::Result<(Reference, Option<Weighing>)> {
+    let mut stopwatch = stopwatch(executor)?;
+    let reference = Reference::measure(&mut stopwatch, USUAL_TIME);
+    Ok((reference, (!is_built_in::<E>()).then(|| weigh_probe(&mut stopwatch))))
 }
 
-fn measure_for(executor: impl Executor, time: Duration) -> anyhow::Result<Reference> {
+fn stopwatch<E: Executor>(executor: E) -> anyhow::Result<Stopwatch<E>> {
     check_cpu_clocks()?;
-    Ok(Reference::measure(&mut Stopwatch::on(Clock::Process, executor, CpuShare::FULL), time))
+    Ok(Stopwatch::on(Clock::Process, executor, CpuShare::FULL))
 }
 
 impl fmt::Display for Measured {

@@ -27,6 +27,11 @@ fn file_of(salt: &Digest) -> PathBuf {
     Path::new(BLOCKS).join(salt.to_string())
 }
 
+/// One of `changed_probe.rs`. Its blocks are the built-in workload's, and need no data.
+fn is_release() -> bool {
+    FLAW.starts_with("release-")
+}
+
 fn compute(time: Duration) {
     let end = thread_cpu_time() + time;
     while thread_cpu_time() < end {}
@@ -56,7 +61,7 @@ impl Executor for Flawed {
     }
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        if block.shard != u16::MAX {
+        if block.shard != u16::MAX && !is_release() {
             fs::read(file_of(&block.salt))?;
         }
         if *FLAW == "long-begin" {
@@ -89,7 +94,7 @@ impl Executor for Flawed {
             "panic" => panic!("division by zero"),
             _ => {}
         }
-        chain.advance(units * STEPS_IN_A_UNIT);
+        chain.advance(if is_release() { units } else { units * STEPS_IN_A_UNIT });
         self.shared = *chain;
         Ok(())
     }
@@ -102,6 +107,7 @@ impl Executor for Flawed {
         self.probes += 1;
         let repeats = match FLAW.as_str() {
             "empty-probe" => 0,
+            "release-2" | "release-2-weighed" => 9,
             "jittery-probe" => 1 + self.probes % 3,
             "ageing-probe" => 1 + u64::from(self.probes > 500),
             "drifting-probe" => 1 + 7 * (self.probes / 200 % 2),
@@ -110,13 +116,21 @@ impl Executor for Flawed {
         (0..repeats).for_each(|_| Workload.probe());
     }
 
+    fn probe_weight(&self) -> f64 {
+        if *FLAW == "release-2-weighed" { 9.0 } else { 1.0 }
+    }
+
     fn test_block(&mut self) -> Option<Block> {
         Some(Block { units: 1001, ..Workload.test_block()? }).filter(|_| *FLAW == "stale-claim")
     }
 
     fn data_source() -> Result<Option<impl DataSource>, LocalError> {
         fs::create_dir_all(BLOCKS)?;
-        if *FLAW == "settings" { Err("no such peer".into()) } else { Ok(Some(Files)) }
+        if *FLAW == "settings" {
+            Err("no such peer".into())
+        } else {
+            Ok((!is_release()).then_some(Files))
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! `lattice check-executor`, on sound executors and on one with each flaw, and a flawed data
 //! source on real nodes.
 
+mod changed_probe;
 mod confined;
 mod every_fault;
 

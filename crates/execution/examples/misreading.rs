@@ -87,8 +87,9 @@ fn block(
         time_s += seconds_of(|| executor.advance(&mut run, STEP_UNITS).unwrap());
         block.units += STEP_UNITS;
         if time_s > 0.03 * probes_s.len() as f64 {
-            let [.., warm_ns] = [(); 5].map(|()| reference.probe());
-            probes_s.push(f64::from(warm_ns) / 1e9);
+            let [_, _, mut warm_ns @ ..] = [(); 5].map(|()| reference.probe());
+            warm_ns.sort_unstable();
+            probes_s.push(f64::from(warm_ns[1]) / 1e9);
         }
     }
     let probe_s = probes_s.iter().sum::<f64>() / probes_s.len() as f64;

@@ -3,7 +3,7 @@
 use crate::{LocalError, Meter, execution::Execution, probing::Prober};
 
 /// A run that takes a hundred times what it should has failed.
-const LONGEST_US: u64 = 2_000_000;
+pub(crate) const LONGEST_US: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum SelfTest {

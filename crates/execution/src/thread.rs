@@ -1,8 +1,8 @@
 //! The lanes' threads.
 
 use crate::{
-    CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, Runner, Stopwatch,
-    Turn, Untimed, check_cpu_clocks, timetable::Timetable,
+    CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, ProbeCheck, Runner,
+    Stopwatch, Turn, Untimed, check_cpu_clocks, timetable::Timetable,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
@@ -51,24 +51,29 @@ pub fn spawn<E: Executor>(
         let (meter, rules) = (meters.pop().expect("each lane has one"), rules.clone());
         move || Lane::at(place, meter, rules)
     };
-    spawn_if_timeable(me, lanes, prepare, outputs)
+    spawn_if_timeable(me, lanes, prepare, &ProbeCheck::default(), outputs)
 }
 
 /// Like [`spawn`], with each lane's executor in a worker process that `command` starts. A lane
-/// takes no blocks while its worker starts.
+/// takes no blocks while its worker starts, or before the probe has passed its `check`. All end if it fails.
 pub fn spawn_isolated(
     me: ValidatorId,
     rules: Rules,
     lanes: LaneCount,
     command: impl Fn() -> Command + Clone + Send + 'static,
+    check: ProbeCheck,
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
-    let meters = Isolated::for_lanes(lanes, command).map_err(io::Error::other)?;
+    let mut meters = Isolated::for_lanes(lanes, command).map_err(io::Error::other)?;
+    // A rolling upgrade stops at a node that never comes up.
+    for meter in &mut meters {
+        check.admits(meter).map_err(io::Error::other)?;
+    }
     let prepare = |place: Place| {
-        let (meter, rules) = (meters[place.index()].clone(), rules.clone());
+        let (meter, rules) = (meters[place.index()].clone().under(check.clone()), rules.clone());
         move || Supervised { lane: Lane::at(place, meter.clone(), rules), meter }
     };
-    spawn_if_timeable(me, lanes, prepare, outputs)
+    spawn_if_timeable(me, lanes, prepare, &check, outputs)
 }
 
 /// A validator that cannot time blocks can still vote.
@@ -76,13 +81,14 @@ fn spawn_if_timeable<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
     lanes: LaneCount,
     prepare: impl FnMut(Place) -> B,
+    check: &ProbeCheck,
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
     if let Err(coarse) = check_cpu_clocks() {
         tracing::error!("this validator will run no block: {coarse}");
-        return start(me, LaneCount::ONE, |_| Untimed::default, outputs);
+        return start(me, LaneCount::ONE, |_| Untimed::default, check, outputs);
     }
-    start(me, lanes, prepare, outputs)
+    start(me, lanes, prepare, check, outputs)
 }
 
 /// A lane whose figures include its worker's.
@@ -117,7 +123,7 @@ pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
     prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
 ) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
-    let (lanes, stats) = start(me, lanes, prepare, outputs)?;
+    let (lanes, stats) = start(me, lanes, prepare, &ProbeCheck::default(), outputs)?;
     Ok((Box::new(lanes), stats))
 }
 
@@ -125,6 +131,7 @@ fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
     me: ValidatorId,
     lanes: LaneCount,
     mut prepare: impl FnMut(Place) -> B,
+    check: &ProbeCheck,
     outputs: Sender<Output>,
 ) -> io::Result<(Lanes, Arc<LaneStats>)> {
     let (mailbox, stats) = (Arc::new(Mailbox::new(lanes)), Arc::<LaneStats>::default());
@@ -139,12 +146,12 @@ fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
         stats: stats.clone(),
     };
     for place in places {
-        let (index, mailbox) = (place.index(), Lease(mailbox.clone()));
+        let (index, mailbox, check) = (place.index(), Lease(mailbox.clone()), check.clone());
         let (build, outputs, stats) = (prepare(place), outputs.clone(), stats.clone());
         stats.publish(index, LaneFigures { lanes: 1, ..LaneFigures::default() });
         thread::Builder::new().name("lane".into()).spawn(move || {
             rustix::process::nice(NICENESS).expect("anyone may lower their own priority");
-            drive(build(), index, mailbox, &outputs, &stats);
+            drive(build(), index, mailbox, &check, &outputs, &stats);
         })?;
     }
     Ok((handle, stats))
@@ -154,6 +161,7 @@ fn drive(
     mut lane: impl Runner,
     index: usize,
     mailbox: Lease,
+    check: &ProbeCheck,
     outputs: &Sender<Output>,
     stats: &LaneStats,
 ) {
@@ -165,6 +173,9 @@ fn drive(
         }
         let start = Instant::now();
         let turn = lane.turn();
+        if let Some(changed) = check.failure() {
+            return tracing::error!("{changed}");
+        }
         let mut figures = lane.figures();
         figures.cpu_ns += crate::thread_cpu_time().as_nanos() as u64;
         stats.publish(index, figures);

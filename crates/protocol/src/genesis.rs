@@ -2,7 +2,7 @@
 
 use crate::{
     Anchor, Digest, HexBytes, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION, Rules,
-    RulesError, Secret, ValidatorId, points,
+    RulesError, Secret, ValidatorId, Weighing, points,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -45,6 +45,10 @@ pub struct Genesis {
     /// ledger takes the median of what the validators claim.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference_probe_ns: Option<u32>,
+    /// A chain's probe as it was when that time was measured. A new node compares its own with it. No
+    /// part of any id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probe: Option<Weighing>,
     pub validators: Vec<Member>,
     /// What each validator began with. Left out if all had 1,000,000,000.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -98,6 +102,7 @@ impl Genesis {
             name: format!("test-{seed}"),
             testnet: true,
             reference_probe_ns: None,
+            probe: None,
             validators: (0..rules.validators).map(member).collect(),
             stakes: Vec::new(),
             producers: (0..rules.shards).map(producer).collect(),

@@ -15,7 +15,7 @@ pub use once::{answer_once, ask_once};
 pub use process::Death;
 pub use serve::serve;
 
-use crate::{LaneFigures, LocalError, Loss, Meter, Slice, child::START_LIMIT};
+use crate::{LaneFigures, LocalError, Loss, Meter, ProbeCheck, Slice, child::START_LIMIT};
 use lattice_protocol::{Block, BlockRef, LaneCount};
 use serde::{Deserialize, Serialize};
 use starter::Starter;
@@ -71,6 +71,7 @@ pub struct Crash {
 #[derive(Clone)]
 pub struct Isolated {
     supervisor: Arc<Mutex<Supervisor>>,
+    check: Option<ProbeCheck>,
 }
 
 /// Dropping it frees the run in the worker.
@@ -111,7 +112,12 @@ impl Isolated {
     }
 
     fn of(supervisor: Supervisor) -> Self {
-        Self { supervisor: Arc::new(Mutex::new(supervisor)) }
+        Self { supervisor: Arc::new(Mutex::new(supervisor)), check: None }
+    }
+
+    /// It is then ready only once its probe has passed.
+    pub fn under(self, check: ProbeCheck) -> Self {
+        Self { check: Some(check), ..self }
     }
 
     /// A lane's figures, with what only its workers can tell.
@@ -131,6 +137,10 @@ impl Meter for Isolated {
         self.supervisor().probe()
     }
 
+    fn samples(&self) -> bool {
+        true
+    }
+
     fn test_block(&mut self) -> Option<Block> {
         self.supervisor().test_block
     }
@@ -145,7 +155,8 @@ impl Meter for Isolated {
     }
 
     fn is_ready(&mut self) -> bool {
-        self.supervisor().is_ready()
+        let Some(check) = &self.check else { return self.supervisor().is_ready() };
+        check.admits(&mut Self { supervisor: self.supervisor.clone(), check: None }) == Ok(true)
     }
 
     fn take_losses(&mut self) -> Vec<Loss> {
