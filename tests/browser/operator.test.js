@@ -75,8 +75,8 @@ test("focus and scrolling survive refreshes, even if the link leaves its list", 
   await page.setViewportSize({ width: 390, height: 400 });
   await page.goto(node);
   await page.locator("#shards .shard").first().locator(".slot").nth(11).waitFor();
-  await page.locator("#shards .number").first().focus();
-  await page.keyboard.press("Tab");
+  // A disputed slot would not leave.
+  await page.locator("#shards a.accepted").first().focus();
   const focused = page.locator("#shards a:focus");
   const path = await focused.getAttribute("href");
   await page.locator("#shards").evaluate((section) => section.scrollIntoView());
@@ -101,10 +101,11 @@ test("every page fits a phone", async (t) => {
 
 test("a mistyped address or search gets a page, and a program still gets JSON", async (t) => {
   const { page, problems } = await openTab(t, node);
-  for (const path of ["validatrs", "blocks/0/x", "blocks/9/1", "shards/2", "shards?from=x", "validators/30", "history?before=x"]) {
+  for (const path of ["validatrs", "blocks/0/x", "blocks/9/1", "shards/2", "validators/30", "history?before=x"]) {
     assert.equal((await page.goto(`${node}/${path}`))?.status(), 404, path);
     assert.match(await page.locator("#missing").innerText(), /There is no/);
   }
+  assert.equal((await page.goto(`${node}/shards?from=x`))?.status(), 200);
   await search(page, "<b>bold</b>");
   assert.match(await page.locator("#missing").innerText(), /Nothing matches “<b>bold<\/b>”/);
   assert.equal((await getJson(`${node}/validatrs`)).code, "not-found");

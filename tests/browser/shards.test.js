@@ -25,6 +25,16 @@ const rejecter = () => eventually(async () => (await ranking()).find((it) => it.
 /** @param {string} text A duration as the pages write it. */
 const microseconds = (text) => parseFloat(text) * (text.endsWith("ms") ? 1e3 : 1e6);
 
+/** @param {number} shard */
+async function longestByAccounts(shard) {
+  const waits = [];
+  for (const { slot } of (await getJson(`${node}/v1/shards/${shard}`)).verdicts) {
+    const { age_us, unlogged_us } = await getJson(`${node}/v1/blocks/${shard}/${slot}`);
+    waits.push(age_us + (unlogged_us ?? 0));
+  }
+  return Math.max(...waits);
+}
+
 test("search finds a shard, whose page follows its verdicts and leads to them", async (t) => {
   const { page, problems } = await openTab(t, node);
   const shard = await rejecter();
@@ -101,9 +111,9 @@ test("a restarted node shows what another does, and the pages, the API and the m
   const metrics = await (await fetch(`${node}/metrics`)).text();
   for (const { shard, longest_wait_us, state } of shards) {
     if (longest_wait_us === null) continue;
-    // The page adds the outages that its node saw, and none counts under 2 s.
-    const added = (listed.get(shard) ?? NaN) - longest_wait_us;
-    assert.ok(Math.abs(added / longest_wait_us) < 0.01 || (added > 1.9e6 && added < performance.now() * 1e3), `shard ${shard}`);
+    // The page adds outages and the wait before logging, as the node's account of each block does.
+    const longest = await longestByAccounts(shard);
+    assert.ok(longest >= longest_wait_us && Math.abs((listed.get(shard) ?? NaN) / longest - 1) < 0.01, `shard ${shard}`);
     const series = `lattice_shard_longest_wait_seconds{shard="${shard}"} ${longest_wait_us / 1e6}\n`;
     assert.equal(metrics.includes(series), !state.retired, series);
   }

@@ -35,6 +35,7 @@ fn missing_data(ledger: &Ledger) -> Option<String> {
     let (block, waited_us) = (oldest.reference, ledger.now_us() - oldest.logged_us);
     let others = match parked.count() - 1 {
         0 => "",
+        1 => ", and 1 more waits for its own",
         more => &format!(", and {more} more wait for theirs"),
     };
     (waited_us > OLD_US).then(|| {
@@ -46,8 +47,13 @@ fn missing_data(ledger: &Ledger) -> Option<String> {
 }
 
 /// `turned_away` is how long ago this node last answered `busy` to a shard that was not held.
-pub fn describe(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
-    let findings = [crowding(ledger, turned_away), holds(ledger), missing_data(ledger)];
+/// `outage_us` is the length of an outage whose backlog may be left.
+pub fn describe(
+    ledger: &Ledger,
+    turned_away: Option<Duration>,
+    outage_us: Option<u64>,
+) -> Option<String> {
+    let findings = [crowding(ledger, turned_away, outage_us), holds(ledger), missing_data(ledger)];
     findings.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
 }
 
@@ -62,8 +68,21 @@ fn holds(ledger: &Ledger) -> Option<String> {
     ))
 }
 
-fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
-    const ADVICE: &str = "send fewer or shorter ones, or add lanes";
+fn crowding(
+    ledger: &Ledger,
+    turned_away: Option<Duration>,
+    outage_us: Option<u64>,
+) -> Option<String> {
+    let (cause, advice) = match outage_us.map(|us| us / 1_000_000) {
+        Some(seconds) => (
+            &*format!("an outage of {seconds} s has left blocks waiting"),
+            "give the backlog time to clear",
+        ),
+        None => (
+            "blocks are coming faster than they get verdicts",
+            "send fewer or shorter ones, or add lanes",
+        ),
+    };
     let undisputed = ledger.moving_blocks().filter(|open| open.dispute().is_none());
     let oldest = undisputed.min_by_key(|open| open.submitted_us());
     let oldest = oldest.filter(|open| ledger.age_us(open) > OLD_US).map(|open| {
@@ -77,9 +96,9 @@ fn crowding(ledger: &Ledger, turned_away: Option<Duration>) -> Option<String> {
     if signs == [None, None] {
         // A block can wait beside idle lanes, as when too few validators can run it.
         return oldest.map(|oldest| {
-            format!("{oldest}, and `lattice explain` says what for: if many wait, {ADVICE}")
+            format!("{oldest}, and `lattice explain` says what for: if many wait, {advice}")
         });
     }
     let signs = signs.into_iter().chain([oldest]).flatten().collect::<Vec<_>>().join(", ");
-    Some(format!("blocks are coming faster than they get verdicts ({signs}): {ADVICE}"))
+    Some(format!("{cause} ({signs}): {advice}"))
 }

@@ -9,6 +9,8 @@ const JITTER_US: i64 = 2_000_000;
 /// A node that wakes from a pause of its own has the heights that it missed within this time.
 const SETTLING_US: u64 = 10_000_000;
 const SHORTLY_US: u64 = 5_000_000;
+/// A backlog that outlasts an outage by three times its length, or by this, is an overload.
+const LONGEST_BACKLOG_US: u64 = 600_000_000;
 const KEPT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,15 @@ impl Pauses {
             .filter(|&length_us| length_us > 0)
     }
 
+    /// The length of an outage whose blocks may still be waiting at this log time.
+    pub fn behind_backlog(&self, now_us: u64) -> Option<u64> {
+        let known = self.known.iter().map(|&(at_us, length_us)| (at_us, length_us as u64));
+        let is_felt = |&(at_us, length_us): &(u64, u64)| {
+            length_us >= SHORTLY_US && now_us < at_us + LONGEST_BACKLOG_US.min(3 * length_us)
+        };
+        known.filter(is_felt).map(|(_, length_us)| length_us).max()
+    }
+
     /// The real time between two log times.
     pub fn between(&self, from_us: u64, to_us: u64) -> u64 {
         let within = self.known.iter().filter(|&&(at_us, _)| from_us < at_us && at_us <= to_us);
@@ -154,6 +165,13 @@ mod tests {
         let spans = [(0, 1), (2, 3), (2, 4), (4, 6), (5, 6)];
         let watched = spans.map(|(a, b)| pauses.has_watched(a * SECOND, b * SECOND));
         assert_eq!(watched, [false, true, false, false, true]);
+    }
+
+    #[test]
+    fn a_backlog_is_put_down_to_an_outage_only_for_a_while_and_never_to_a_hiccup() {
+        let pauses = after(&[(1, Some(101)), (4, Some(134)), (200, Some(333))]);
+        let outages = [4, 93, 94, 200].map(|now| pauses.behind_backlog(now * SECOND));
+        assert_eq!(outages, [Some(30 * SECOND), Some(30 * SECOND), None, None]);
     }
 
     #[test]

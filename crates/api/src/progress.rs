@@ -85,6 +85,10 @@ fn seconds_left(ledger: &Ledger, until_us: u64) -> u64 {
     until_us.saturating_sub(ledger.now_us()).div_ceil(1_000_000)
 }
 
+fn plural(count: usize) -> &'static str {
+    if count == 1 { "" } else { "s" }
+}
+
 fn lacking(open: &OpenBlock) -> Vec<ValidatorId> {
     open.order.seats.ids().filter(|&id| open.vote(id) == Vote::Lacking).collect()
 }
@@ -100,9 +104,12 @@ fn of_those_lacking(open: &OpenBlock) -> String {
 fn parked(ledger: &Ledger, open: &OpenBlock) -> Need {
     let (need, awaits) = (undisputed(ledger, open), lacking(open));
     let summary = format!(
-        "It waits for its data: {} validators say that they cannot get it, and keep trying. Check that \
+        "It waits for its data: {} Check that \
          its producer serves it. Otherwise it lapses in {} s without a verdict, and can be sent again.",
-        awaits.len(),
+        match awaits.len() {
+            1 => "1 validator says that it cannot get it, and keeps trying.".into(),
+            count => format!("{count} validators say that they cannot get it, and keep trying."),
+        },
         seconds_left(ledger, open.lapses_us().unwrap_or_default())
     );
     Need { awaits, summary, ..need }
@@ -143,12 +150,16 @@ fn undisputed(ledger: &Ledger, open: &OpenBlock) -> Need {
             "It waits for its tie to be broken: a quorum has voted without deciding. That is in \
              {tie_s} s at the latest, not counting outages."
         ),
+        _ if needs == 0 => {
+            "No one's answer is missing, and it waits for the log to move on.".into()
+        }
         (_, Step::Backing) => format!(
             "It waits for backers: {needs} more at the front of its order must find it valid and quick."
         ),
         _ => format!(
-            "It is backed, and waits for checkers: it needs {needs} more votes. Two further ones \
-             can stand in for each that stays silent."
+            "It is backed, and waits for checkers: it needs {needs} more vote{}. Two further ones \
+             can stand in for each that stays silent.",
+            plural(needs)
         ),
     };
     let quick = open.count_votes(|vote| vote == Vote::Quick);
@@ -172,7 +183,7 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     let (needs, has_band) = (quorum.saturating_sub(has), open.lack() == Lack::Reports);
     let why = match ledger.awaited(open) {
         _ if !has_band => &format!(
-            "lanes report once enough readings have fixed its band, and {} are in",
+            "lanes report once enough readings have fixed its band, and it has {}",
             open.readings.len()
         ),
         _ if needs > 0 => &format!("it needs {needs} more"),
@@ -183,8 +194,9 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
         _ => "it gives the last validators a moment, in case one of them lies",
     };
     let summary = format!(
-        "Its dispute has {has} reports, and a quorum is {quorum}: {why}. It ends in {} s at \
+        "Its dispute has {has} report{}, and a quorum is {quorum}: {why}. It ends in {} s at \
          the latest, not counting outages or time spent behind older disputes.{}",
+        plural(has),
         seconds_left(ledger, dispute.deadline_us),
         of_those_lacking(open)
     );

@@ -21,8 +21,9 @@ pub struct Outline {
     pub slot: u32,
     pub decision: Decision,
     pub disputed: bool,
-    wait_us: u64,
-    closed_us: u64,
+    /// In log time, from its logging.
+    pub wait_us: u64,
+    pub closed_us: u64,
 }
 
 impl From<Verdict> for Outline {
@@ -46,26 +47,23 @@ pub struct Shards(Mutex<BTreeMap<u16, (Vec<Outline>, u64)>>);
 
 impl Shards {
     pub fn list(&self, history: &Proved) -> ShardList {
-        let now_us = history.header().time_us;
-        self.list_timed(history, |from_us, to_us| to_us.unwrap_or(now_us) - from_us)
+        self.list_timed(history, |_, verdict| verdict.wait_us, |_, state| state)
     }
 
-    /// With waits by another clock than the log's. `wait_us` gives the time from one log time to
-    /// another, or to now.
+    /// With waits by another clock than the log's. `wait_us` gives that of a shard's verdict, and
+    /// `retime` amends what a shard's state says of its open blocks.
     pub fn list_timed(
         &self,
         history: &Proved,
-        wait_us: impl Fn(u64, Option<u64>) -> u64,
+        wait_us: impl Fn(u16, &Outline) -> u64,
+        retime: impl Fn(u16, ShardState) -> ShardState,
     ) -> ShardList {
         let (header, states) = (history.header(), history.any_ledger().map(states));
         let entry = |shard: u16| {
-            let state = states.as_ref().map(|all| all[usize::from(shard)]).map(|state| {
-                let logged_us = state.open_wait_us.map(|us| header.time_us.saturating_sub(us));
-                ShardState { open_wait_us: logged_us.map(|us| wait_us(us, None)), ..state }
-            });
+            let state = states.as_ref().map(|all| retime(shard, all[usize::from(shard)]));
             let mut window = self.window(history, shard);
             for it in &mut window.verdicts {
-                it.wait_us = wait_us(it.closed_us - it.wait_us, Some(it.closed_us));
+                it.wait_us = wait_us(shard, it);
             }
             window.entry(shard, state)
         };

@@ -25,7 +25,7 @@ use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle, Wait};
 use lattice_protocol::{
-    Block, BlockRef, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
+    Block, BlockRef, Entry, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
 };
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -265,13 +265,23 @@ impl Shared {
     }
 
     fn with_wait_to_be_logged(&self, account: Progress) -> Progress {
-        let Progress { shard, slot, digest, .. } = account;
-        let unlogged_us = lock(&self.first_sent).wait_us(BlockRef { shard, slot, digest });
-        Progress { unlogged_us, ..account }
+        Progress { unlogged_us: self.wait_to_be_logged_us(account.shard, account.slot), ..account }
+    }
+
+    /// Known only for a block that was sent to this node.
+    pub fn wait_to_be_logged_us(&self, shard: u16, slot: u32) -> Option<u64> {
+        lock(&self.first_sent).wait_us(shard, slot)
+    }
+
+    /// The blocks that were sent to this node and may yet be logged, each with its wait so far.
+    pub fn unlogged(&self, history: &History) -> Vec<(Block, Duration)> {
+        let mut sent = lock(&self.first_sent).unlogged();
+        sent.retain(|(block, _)| history.ledger().admissibility(&Entry::Block(*block)).may_count());
+        sent.into_iter().map(|(block, first)| (block.message, first.elapsed())).collect()
     }
 
     /// The block is rightly signed, and not known to be logged.
-    pub(crate) fn note_sent(&self, block: BlockRef) {
+    pub(crate) fn note_sent(&self, block: Signed<Block>) {
         lock(&self.first_sent).note_sent(block, Instant::now());
     }
 
@@ -297,6 +307,7 @@ impl Shared {
         let margin = self.recent().margins.worst();
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
+        let outage_us = lock(&self.pauses).behind_backlog(header.time_us);
         let status = Status {
             rules: history.ledger().rules().clone(),
             pending_motions: MotionEntry::count(history.ledger()),
@@ -312,6 +323,7 @@ impl Shared {
             overload: overload::describe(
                 history.ledger(),
                 lock(&self.turned_away).map(|at| at.elapsed()),
+                outage_us,
             ),
             fork: self.node.fork(),
             outdated: crate::history::outdated(&self.node),

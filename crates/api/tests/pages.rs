@@ -56,6 +56,13 @@ impl Network {
         block
     }
 
+    async fn accept(&self, slot: u32) {
+        let block = self.open(slot).await;
+        let [_, checker] = self.back(block, 300).await;
+        self.count(checker, block, reading(Finding::Valid, 300)).await;
+        self.verdict(0, block).await;
+    }
+
     /// A block's backer loses all of its stake. Returns who that is.
     async fn ruin(&self, slot: u32) -> u16 {
         let block = self.open(slot).await;
@@ -204,14 +211,80 @@ async fn a_block_that_is_sent_in_a_halt_is_timed_from_its_sending() {
     let sent = std::time::Instant::now();
     tokio::join!(network.refuse(0), async {
         tokio::time::sleep(Duration::from_secs(14)).await;
+        for path in ["/", "/blocks", "/shards/0"] {
+            let page = network.page(path).await;
+            assert!(seconds(&page, "|0/0|not logged yet", " s") >= 13.0, "{page}");
+        }
+        let ranking = network.page("/shards").await;
+        assert!(seconds(&ranking, "|Last verdict|0|", " s") >= 13.0, "{ranking}");
+        assert_says(&network.page("/shards/1").await, &["oldest first|None."], &["not logged"]);
         cut_off(false);
     });
     let (waited, page) = (sent.elapsed().as_secs_f64(), network.page("/blocks/0/0").await);
     let shown = seconds(&page, "|By this node's clock", " s");
     assert!((14.0..waited + 2.0).contains(&shown), "it took {waited} s: {page}");
     assert!(seconds(&page, "|Of that, before logging", " s") >= 10.0, "{page}");
+    let shard = network.page("/shards/0").await;
+    assert_eq!(seconds(&shard, "|Longest wait", " s"), shown, "{shard}");
+    assert_says(&shard, &["oldest first|None."], &[]);
+    assert_eq!(seconds(&network.page("/shards").await, "|Last verdict|0|", " s"), shown);
     let elsewhere = network.client(1).current_progress(0, 0).await.unwrap();
     assert_says(&elsewhere.remarks().join(" "), &["does not know when", "A stall of over 1"], &[]);
+}
+
+#[tokio::test]
+async fn the_backlog_of_an_outage_is_no_reason_to_add_lanes() {
+    let network = Network::ready().await;
+    let cut_off = |is_cut| [2, 3].map(|validator| network.cut_off(validator, is_cut));
+    cut_off(true);
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    cut_off(false);
+    // Each has its answer only once the log moves again.
+    network.open(0).await;
+    let bodies = (1..60).map(|slot| serde_json::to_vec(&network.block(0, slot, 1)).unwrap());
+    let page = eventually(async || {
+        Some(network.page("/").await).filter(|page| page.contains("new blocks get 503"))
+    });
+    let (page, _) =
+        tokio::join!(page, join_all(bodies.map(|it| network.ask("POST", "/v1/blocks", it))));
+    assert_says(&page, &["An outage of", "has left blocks waiting"], &["add lanes"]);
+}
+
+#[tokio::test]
+async fn a_disputed_slot_keeps_its_square_however_many_follow() {
+    let network = Network::ready().await;
+    let (block, [_, _, rest @ ..]) = network.dispute(0, 300).await;
+    for slot in 1..=13 {
+        network.accept(slot).await;
+    }
+    assert_says(&network.html("/").await, &["0/0: in dispute", "0/3: accepted"], &["0/2: "]);
+    join_all(rest.map(|id| network.count(id, block, reading(Finding::Valid, 300)))).await;
+    network.verdict(0, block).await;
+    assert_says(&network.html("/").await, &["0/0: accepted after a dispute"], &["0/2: "]);
+}
+
+#[tokio::test]
+async fn what_a_block_needs_reads_right_for_one_and_for_none() {
+    let network = Network::ready().await;
+    let block = network.open(0).await;
+    let [backer, others @ ..] = network.order(block).await;
+    network.count(backer, block, reading(Finding::Valid, 300)).await;
+    let page = network.page("/blocks/0/0").await;
+    assert_says(&page, &["It is backed", " more vote"], &["1 more votes"]);
+    // Two objections and the vouch are a quorum, but too few to slash the backer.
+    let object = |&id| network.count(id, block, reading(Finding::Invalid, 300));
+    join_all(others[..2].iter().map(object)).await;
+    let said = ["0/0|disputed|3|the last reports", "Its dispute has 3 reports"];
+    assert_says(&network.page("/").await, &said, &["0 more"]);
+}
+
+#[tokio::test]
+async fn a_page_ignores_a_query_that_it_has_no_use_for() {
+    let network = Network::ready().await;
+    let paths = "/ /shards /shards/0 /blocks /validators /validators/0 /history /disputes /changes";
+    for path in paths.split(' ') {
+        assert_eq!(network.ask("GET", &format!("{path}?from=mail"), "").await.0, 200, "{path}");
+    }
 }
 
 #[tokio::test]
@@ -246,7 +319,9 @@ async fn a_shards_page_has_only_its_own_verdicts_open_blocks_and_alarms() {
     network.open(4).await;
     let verdict = network.verdict(0, refused).await.verdict;
     let wait_us = verdict.closed_us - verdict.logged_us;
-    let wait = format!("Longest wait|{}|", lattice_pages::view::duration(wait_us));
+    let account = network.client(0).progress(0, 3).await.unwrap();
+    let since_sent = lattice_pages::view::duration(account.unlogged_us.unwrap() + wait_us);
+    let wait = format!("Longest wait|{since_sent}|");
     let own = ["0/3|", "0/4|", "bad-producer", "1 alarm", "1 of 1", &wait];
     assert_says(&network.page("/search?q=shard 0").await, &own, &[]);
     assert_says(&network.page("/shards/1").await, &["Shard 1", "0 of 0"], &own);
@@ -341,6 +416,17 @@ async fn a_seat_comes_and_goes_and_a_dispute_is_shown_by_the_set_that_judged_it(
     );
     let leaver = network.client(0).validator(6).await.unwrap();
     assert!(leaver.entry.vacant && leaver.holders[0].last_height.is_some(), "{leaver:?}");
+}
+
+#[tokio::test]
+async fn a_retired_shards_empty_slot_promises_nothing() {
+    let network = Network::ready().await;
+    assert_says(&network.page("/blocks/1/99").await, &["Nothing to show yet"], &[]);
+    let retirement = network.enact(0, Change::RetireShard { shard: 1 });
+    tokio::time::timeout(Duration::from_secs(180), retirement).await.unwrap();
+    let (status, html) = network.ask("GET", "/blocks/1/99", "").await;
+    assert_eq!(status, 404);
+    assert_says(&html, &["Shard 1 is retired", "will have no verdict"], &["yet", "data-live"]);
 }
 
 #[tokio::test]

@@ -3,6 +3,15 @@
 
 const REFRESH_MS = 1000;
 const TIMEOUT_MS = 5000;
+/** A section stands still for this long after the pointer moved in it, so that a click finds its link. */
+const AIMING_MS = 3000;
+
+/** @type {{section: Element | null, at: number}} */
+let aim = { section: null, at: 0 };
+document.addEventListener("pointermove", ({ target }) => {
+  aim = { section: target instanceof Element ? target.closest("section") : null, at: performance.now() };
+});
+const aimedAt = () => (performance.now() - aim.at < AIMING_MS ? aim.section : null);
 
 /**
  * What makes a node the same one in the next version of the page. A link that leads elsewhere is
@@ -23,7 +32,7 @@ const hasFocus = (node) => node.contains(document.activeElement);
  * @param {Node} fresh It has the same key.
  */
 function update(shown, fresh) {
-  if (shown.isEqualNode(fresh)) return;
+  if (shown === aimedAt() || shown.isEqualNode(fresh)) return;
   if (!(shown instanceof Element && fresh instanceof Element)) {
     shown.nodeValue = fresh.nodeValue;
     return;
@@ -80,6 +89,18 @@ async function fetchMain() {
   }
 }
 
+/**
+ * What is above the reader's section may change its height, so the page scrolls by as much.
+ * @param {Element} main
+ * @param {Element} fresh
+ */
+function updateAroundAim(main, fresh) {
+  const section = aimedAt();
+  const before = section?.getBoundingClientRect().top ?? 0;
+  update(main, fresh);
+  if (section?.isConnected) scrollBy(0, section.getBoundingClientRect().top - before);
+}
+
 function noteTime() {
   document.querySelector("#offline time")?.replaceChildren(new Date().toLocaleString());
 }
@@ -93,7 +114,7 @@ async function follow(main) {
     const fresh = await fetchMain();
     document.querySelector("#offline")?.toggleAttribute("hidden", fresh !== null);
     if (fresh) {
-      update(main, fresh);
+      updateAroundAim(main, fresh);
       noteTime();
     }
   }

@@ -83,7 +83,7 @@ async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answ
     let (entry, block) = (Entry::Block(signed), signed.message.reference());
     let history = api.growing_history().inspect_err(|error| {
         if error.code == ErrorCode::CatchingUp && api.node.keep_in_line(signed) {
-            api.note_sent(block);
+            api.note_sent(signed);
         }
     })?;
     if let Err(refusal) = authenticate(&history, &entry) {
@@ -233,7 +233,7 @@ async fn settle(
     }
     drop(history);
     if let Entry::Block(block) = entry {
-        api.note_sent(block.message.reference());
+        api.note_sent(block);
     }
     let settled = async {
         let admissibility =

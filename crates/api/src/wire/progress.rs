@@ -73,7 +73,7 @@ pub struct Progress {
     #[serde(default)]
     pub watched: bool,
     /// The real time from when a client first sent it to this node until its logging. `age_us` comes
-    /// on top. Null if none did, or if the node has since restarted or taken 4,096 more blocks.
+    /// on top. Null if none did, or if the node has since restarted or taken 256 more of the shard.
     #[serde(default)]
     pub unlogged_us: Option<u64>,
     /// If it was logged within 5 s after a stall, the time for which log time had stood still.

@@ -4,7 +4,7 @@ use super::{
     Content, block_path, frame,
     judging::{is_unnoted, rules_of},
     progress::timeline,
-    search::{missing_shard, no_page},
+    search::{missing, missing_shard, no_page},
     shard_path, validator_link,
 };
 use crate::{
@@ -34,9 +34,22 @@ pub async fn page(
     if let Some(missing) = missing_shard(&api, shard) {
         return missing;
     }
+    if api.history().is_ok_and(|history| stays_empty(&history, shard, slot)) {
+        let why = format!(
+            "Shard {shard} is retired and takes no blocks, so slot {slot} will have no verdict."
+        );
+        return missing(&api, &why);
+    }
     let title = format!("Shard {shard}, slot {slot}");
     let content = api.history().and_then(|history| content(&api, &history, shard, slot));
     frame(&api, &title, content)
+}
+
+fn stays_empty(history: &History, shard: u16, slot: u32) -> bool {
+    let ledger = history.ledger();
+    ledger.retired_shards().contains(&shard)
+        && ledger.open_block(shard, slot).is_none()
+        && matches!(history.find(shard, slot), Ok(None))
 }
 
 /// The plot of a closed dispute, as a file.
@@ -63,11 +76,6 @@ fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Conten
             block,
             &api.progress_of_open(history, block),
         )));
-    }
-    if ledger.retired_shards().contains(&shard) && history.find(shard, slot)?.is_none() {
-        let why =
-            format!("shard {shard} is retired and takes no blocks, and had none in slot {slot}");
-        return Err(ErrorCode::NotFound.because(why));
     }
     history.rule_out_lapse(shard, slot)?;
     let verdict = history.verdict_of_logged(shard, slot)?;

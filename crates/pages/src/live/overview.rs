@@ -6,14 +6,14 @@ use super::{
 };
 use crate::{
     plot::{self, colour},
-    view::{duration, figures, headings, ratio},
+    view::{duration, figures, ratio},
 };
 use axum::{extract::State, response::Response};
 use lattice_api::{
-    Api, DisputeQuery, History,
-    wire::{Status, ValidatorEntry, word},
+    Api, DisputeQuery, Found, History,
+    wire::{ErrorBody, Status, ValidatorEntry, word},
 };
-use lattice_protocol::Rules;
+use lattice_protocol::{Rules, Verdict};
 use maud::{Markup, html};
 
 const ROWS: usize = 10;
@@ -23,20 +23,23 @@ pub async fn page(State(api): State<Api>) -> Response {
         let (ledger, status) = (history.ledger(), api.status());
         let validators = ValidatorEntry::all(ledger);
         let clock = Clock::new(&api, &history);
+        let query = DisputeQuery { before: u64::MAX, slashing: None, limit: ROWS };
+        let closed = api.disputes(&history, query);
+        let listed = closed.as_ref().map_or(&[][..], |found| &found.disputes);
         let body = html! {
             section #progress { (progress(&history, &status, &ValidatorEntry::among(&validators, status.validator))) }
             (changes::notice(ledger))
-            section #open { h2 { "Open disputes" } (open_disputes(&api, &history, &clock)) }
+            section #open { h2 { "Open disputes" } div.steady { (open_disputes(&api, &history, &clock)) } }
             section #waiting {
                 h2 { "Oldest open blocks" }
-                (oldest(&api, &history, None, ROWS / 2))
+                div.steady { (oldest(&api, &history, &clock.waiting(&history), ROWS / 2)) }
                 nav.pager { a href="/blocks" { "All open blocks" } }
             }
             div.columns {
-                section #closed { h2 { "Recent disputes" } (closed_disputes(&api, &history, &clock)) }
+                section #closed { h2 { "Recent disputes" } (closed_disputes(&closed, &clock)) }
                 section #alarms { h2 { "Alarms" } (alarms::table(&clock, ledger.alarms().iter().rev().take(ROWS))) }
             }
-            section #shards { h2 { "Recent verdicts by shard" } (grid(&api, &history)) }
+            section #shards { h2 { "Recent verdicts by shard" } (grid(&api, &history, listed)) }
             section #ratios {
                 h2 { "Ratios" }
                 p.muted {
@@ -86,19 +89,24 @@ fn open_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
     html! {
         @if disputes.is_empty() { p.muted { "None." } } @else {
             table {
-                (headings(&["Block", "Toward the quorum", "Reports", "Open for", "Window left"]))
+                thead { tr {
+                    th { "Block" }
+                    th.wide { "Toward the quorum" }
+                    @for name in ["Reports", "Open for", "Window left"] { th { (name) } }
+                } }
                 tbody { @for (open, dispute) in disputes {
+                    @let (rules, reports) = (ledger.rules_of(open), open.evidence.len());
                     tr data-key=(dispute.number) {
                         td { (block_link(open.reference.shard, open.reference.slot)) }
-                        td { (quorum_bar(ledger.rules_of(open), open.evidence.len())) }
-                        td {
-                            (open.evidence.len()) " in, " (ledger.rules_of(open).quorum()) " needed"
-                            @if open.evidence.len() >= ledger.rules_of(open).quorum() {
-                                br; span.muted { (api.progress_of_open(history, open).summary) }
-                            }
+                        td.wide { (quorum_bar(rules, reports)) }
+                        td.brief { (reports) " in, " (rules.quorum()) " needed" }
+                        td.brief { (duration(clock.since_us(dispute.opened_us))) }
+                        td.brief { (duration(dispute.deadline_us.saturating_sub(now_us))) }
+                    }
+                    @if reports >= rules.quorum() {
+                        tr.remark.muted data-key={(dispute.number) " remark"} {
+                            td colspan="5" { (api.progress_of_open(history, open).summary) }
                         }
-                        td { (duration(clock.since_us(dispute.opened_us))) }
-                        td { (duration(dispute.deadline_us.saturating_sub(now_us))) }
                     }
                 } }
             }
@@ -120,11 +128,10 @@ fn quorum_bar(rules: &Rules, reports: usize) -> Markup {
     }
 }
 
-fn closed_disputes(api: &Api, history: &History, clock: &Clock) -> Markup {
-    let query = DisputeQuery { before: u64::MAX, slashing: None, limit: ROWS };
+fn closed_disputes(closed: &Result<Found<Verdict>, ErrorBody>, clock: &Clock) -> Markup {
     html! {
-        @match api.disputes(history, query) {
-            Ok(found) => (history::findings(&found, |list| history::table(clock, list))),
+        @match closed {
+            Ok(found) => (history::findings(found, |list| history::table(clock, list))),
             Err(error) => p.muted { "They cannot be listed: " (error) "." },
         }
         nav.pager { a href="/disputes" { "All disputes" } }

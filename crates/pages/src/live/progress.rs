@@ -1,11 +1,11 @@
 //! What open blocks wait for, and how long each step took.
 
-use super::{Content, block_link, frame, validator_link};
+use super::{Clock, Content, block_link, clock::Waiting, frame, validator_link};
 use crate::view::{duration, headings};
 use axum::{extract::State, response::Response};
 use lattice_api::{
     Api, History,
-    wire::{Progress, Step, word},
+    wire::{Class, Progress, Step, word},
 };
 use lattice_protocol::ValidatorId;
 use maud::{Markup, html};
@@ -17,11 +17,12 @@ const ROWS: usize = 200;
 
 pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
+        let waiting = Clock::new(&api, &history).waiting(&history);
         Content::live(html! {
             section #waiting {
                 h2 { "Open blocks, oldest first" }
-                (oldest(&api, &history, None, ROWS))
-                @if let more @ 1.. = history.ledger().open_blocks().len().saturating_sub(ROWS) {
+                (oldest(&api, &history, &waiting, ROWS))
+                @if let more @ 1.. = waiting.len().saturating_sub(ROWS) {
                     p.muted { "And " (more) " more. Each " a href="/shards" { "shard" } "'s page lists all of its own." }
                 }
             }
@@ -30,26 +31,39 @@ pub async fn page(State(api): State<Api>) -> Response {
     frame(&api, "Open blocks", content)
 }
 
-/// Of one shard, or of all.
-pub fn oldest(api: &Api, history: &History, shard: Option<u16>, count: usize) -> Markup {
-    let mut open: Vec<_> = history.ledger().open_blocks().collect();
-    open.retain(|open| shard.is_none_or(|shard| open.block.shard == shard));
-    open.sort_by_key(|open| open.logged_us);
+pub fn oldest(api: &Api, history: &History, waiting: &[Waiting], count: usize) -> Markup {
     html! {
-        @if open.is_empty() { p.muted { "None." } } @else {
+        @if waiting.is_empty() { p.muted { "None." } } @else {
             table {
-                (headings(&["Block", "Step", "Has", "Needs", "Open for"]))
-                tbody { @for it in open.iter().take(count).map(|it| api.progress_of_open(history, it)) {
+                (headings(&["Block", "Step", "Has", "Needs", "Waited"]))
+                tbody { @for it in waiting.iter().take(count) {
                     tr data-key={(it.shard) "/" (it.slot)} {
                         td { (block_link(it.shard, it.slot)) }
-                        td title=(it.summary) { (it.standing()) }
-                        td { (it.has.unwrap_or(0)) }
-                        td { @if it.waits_for.is_some() { "its data" } @else if it.step == Step::Backing && it.needs == 0 { "its tie broken" } @else { (it.needs) " more" } }
-                        td.brief { (duration(it.age_us)) }
+                        @if let Some(progress) = it.open.map(|open| api.progress_of_open(history, open)) {
+                            td title=(progress.summary) { (progress.standing()) }
+                            td { (progress.has.unwrap_or(0)) }
+                            td { (need(&progress)) }
+                        } @else {
+                            td title="It was sent to this node, and waits for a leader or for room." { "not logged yet" }
+                            td { "–" }
+                            td { "a place" }
+                        }
+                        td.brief { (duration(it.wait_us)) }
                     }
                 } }
             }
         }
+    }
+}
+
+fn need(progress: &Progress) -> String {
+    match (progress.needs, progress.step) {
+        _ if progress.waits_for.is_some() => "its data".into(),
+        (needs @ 1.., _) => format!("{needs} more"),
+        (0, Step::Disputed) => "the last reports".into(),
+        _ if progress.class == Some(Class::Bad) => "an objection, or time".into(),
+        (0, Step::Backing) => "its tie broken".into(),
+        _ => "time".into(),
     }
 }
 

@@ -6,7 +6,7 @@ use super::{
     progress::oldest,
     search::{missing_shard, no_page},
     shard_path,
-    shards::{badges, rejections, wait},
+    shards::{HOW_TIMED, badges, rejections, wait},
 };
 use crate::view::figures;
 use axum::{extract::State, http::Uri, response::Response};
@@ -32,10 +32,12 @@ pub async fn page(
     }
     let content = api.history().and_then(|history| {
         let (detail, clock) = (api.shards().detail(&history, shard)?, Clock::new(&api, &history));
-        let timed = clock.shards(&history).into_iter().find(|entry| entry.shard == shard);
+        let mut waiting = clock.waiting(&history);
+        waiting.retain(|it| it.shard == shard);
+        let timed = clock.shards(&history, &waiting).into_iter().find(|entry| entry.shard == shard);
         Ok(Content::live(html! {
             section #shard { (heading(timed.as_ref().unwrap_or(&detail.entry))) }
-            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, Some(shard), usize::MAX)) }
+            section #waiting { h2 { "Open blocks, oldest first" } (oldest(&api, &history, &waiting, usize::MAX)) }
             section #history { h2 { "Verdicts" } (verdicts(&history, &clock, shard, before)?) }
             section #alarms {
                 h2 { "Its alarms" }
@@ -60,8 +62,8 @@ fn heading(entry: &ShardEntry) -> Markup {
             ("Open blocks", state.open_blocks.to_string()),
         ]))
         p.muted {
-            "Waits are of its last " (LATEST_OF_SHARD) " verdicts, from logging and with outages · "
-            a href={"/v1/shards/" (entry.shard)} { "JSON" }
+            "Waits are of its last " (LATEST_OF_SHARD) " verdicts. " (HOW_TIMED) " "
+            a href={"/v1/shards/" (entry.shard)} { "JSON, in log time" }
         }
     }
 }

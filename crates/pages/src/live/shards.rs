@@ -1,25 +1,25 @@
 //! The shards, ranked by wait.
 
-use super::{Clock, Content, frame, search::no_page, shard_path};
+use super::{Clock, Content, frame, shard_path};
 use crate::view::{counted, duration};
-use axum::{extract::State, http::Uri, response::Response};
+use axum::{extract::State, response::Response};
 use lattice_api::{Api, limits::LATEST_OF_SHARD, wire::ShardEntry};
 use maud::{Markup, html};
 
+pub const HOW_TIMED: &str = "Outages count, and so does the wait before logging if the block was \
+                             sent to this node.";
+
 /// All are on one page, since the ranking changes between two requests.
-pub async fn page(State(api): State<Api>, uri: Uri) -> Response {
-    if uri.query().is_some() {
-        return no_page(&api, &uri);
-    }
+pub async fn page(State(api): State<Api>) -> Response {
     let content = api.history().map(|history| {
         let clock = Clock::new(&api, &history);
-        let shards = clock.shards(&history);
+        let shards = clock.shards(&history, &clock.waiting(&history));
         Content::live(html! {
             section #ranking {
                 h2 { (counted(shards.len(), "shard")) ", the longest wait first" }
                 p.muted {
-                    "The figures cover each shard's last " (LATEST_OF_SHARD) " verdicts, from logging and with "
-                    "outages. An open block ranks with its wait so far, and idle or retired shards come last."
+                    "The figures cover each shard's last " (LATEST_OF_SHARD) " verdicts. " (HOW_TIMED)
+                    " An open block ranks with its wait so far, and idle or retired shards come last."
                 }
                 (table(&clock, &shards))
                 nav.pager { a href="/v1/shards" { "JSON, in log time" } }
