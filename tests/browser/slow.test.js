@@ -44,7 +44,7 @@ test("a dispute with exactly a quorum says why it is still open, for whom, and u
   await page.locator("#open").getByRole("link", { name: name(disputed), exact: true }).click();
   assert.match(await page.locator("#summary").innerText(), why);
   assert.equal(await page.locator("#awaited").innerText(), "It awaits validators 5 6.");
-  assert.match(explain(disputed), /disputed after .*\n.*logged.*\n.*backed.*\n.*disputed.*\n.*quorum.*\n.*awaits.*\[5, 6\]/);
+  assert.match(explain(disputed), /disputed after .*\n.*logged.*\n.*backed.*\n.*disputed.*\n.*quorum.*\n.*votes.*\n.*awaits.*\[5, 6\]/);
   assert.deepEqual(problems, []);
 });
 
@@ -60,11 +60,20 @@ test("an undisputed block says what it waits for, and open blocks are listed old
   await setTimeout(OUTAGE_S * 1000);
 
   const { page, problems } = await openTab(t, node);
-  const blocks = (await openBlocks()).sort((a, b) => a.logged_us - b.logged_us);
+  const blocks = await openBlocks();
   await page.goto(node);
   await page.getByRole("link", { name: "All open blocks" }).click();
   await page.waitForURL(`${node}/blocks`);
-  assert.deepEqual(await page.locator("#waiting tbody a").allInnerTexts(), blocks.map(name));
+  const rows = (await page.locator("#waiting tbody tr").allInnerTexts()).map((row) => row.split("\t"));
+  const logged = rows.filter(([, step]) => step !== "not logged yet");
+  assert.deepEqual(logged.map(([block]) => block).sort(), blocks.map(name).sort());
+  /** @param {string[]} row */
+  const waitS = ([, , , , wait = ""]) => parseFloat(wait) / (wait.endsWith("ms") ? 1000 : 1);
+  assert.deepEqual(rows.map(waitS), rows.map(waitS).sort((a, b) => b - a));
+  for (const row of logged) {
+    const { age_us, unlogged_us } = await getJson(`${node}/v1/blocks/${row[0]}`);
+    assert.ok(waitS(row) >= OUTAGE_S && waitS(row) < (age_us + unlogged_us) / 1e6 + 0.1, row.join());
+  }
   await assertFitsAPhone(page);
 
   const waiting = await oldestUndecided();

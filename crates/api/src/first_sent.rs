@@ -65,7 +65,7 @@ mod tests {
     fn block(shard: u16, slot: u32) -> Signed<Block> {
         let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
         let block = Block { shard, slot, units: 1, salt, result };
-        Secret::test_producer(0, shard).sign(Digest::default(), block)
+        Secret::test_producer(0, shard).sign(&Digest::default(), block)
     }
 
     #[test]
