@@ -5,8 +5,8 @@ Date: 2027-01-10 · Kind: decision · Crate: ledger · Status: stands
 ## The problem
 
 Up to 0.6.0, a validator that had not got a block's data after its *turn* at the store passed on it, and enough passes
-rejected the block for good. Slow data and missing data look the same, so every rule about turns was a guess. About 1,000
-lines held such rules, and five `known_issue_…` tests still showed good blocks rejected: by a swamped line, an overtaken
+rejected the block for good. Slow data and missing data look the same, so every rule about turns was a guess. Seven files
+held such rules, and six `known_issue_…` tests still showed good blocks rejected: by a swamped line, an overtaken
 request, a larger block, a node that caught up, and a lock in the source. Each earlier fix had moved the error to another
 kind of store.
 

@@ -1,0 +1,35 @@
+# How a node spends its tries on a store
+
+Date: 2027-01-10 · Kind: decision · Crate: execution · Status: stands
+
+## The problem
+
+Since [a block without data is parked](parking.md), no rule about fetches can change a verdict. They must only get the data
+in the end, from stores with opposite needs. A broken connection needs a new try, and a slow store a long one. A distant
+store needs many requests at once, and a swamped one few.
+
+## The rule
+
+A first try begins at once. Its 30 s count from the last success of a fetch that began no later, so a queue that moves loses
+no work. Each try that runs out doubles the next. After a slow failure a block needs a place, of which its shard has one and
+gains one with each success.
+
+The study's prototype gave old blocks one place for good, and counted a try's time from its start. The study measured 164 s
+for it on the first line below.
+
+## Figures
+
+These are the longest waits of served blocks among four validators, in log time, with the real ledger and planner
+(`crates/execution/src/data/tests.rs`). Forty shards send a block every 6 s for three minutes. The column for 0.6.0 has the
+bounds of its tests.
+
+| Store | 0.6.0 | Now |
+|---|---|---|
+| A line for 5 requests a second | under 80 s | 78 s |
+| 4, 3 and 2 threads of a second each | under 80, 170 and 360 s | 77, 142 and 294 s |
+| A line for 2 requests a second | under 540 s | 991 s |
+| A line for 1 request a second | Good blocks rejected | 2,454 s |
+
+The last two lose work: so many fetches share the line that their blocks lapse before any ends.
+
+A fetch that hangs under a lock of its source is the other loss. Its tries double, and each holds up all others.
