@@ -12,7 +12,7 @@ use lattice_api::wire::{
 };
 use lattice_protocol::{Evidence, Finding, Succession, ValidatorId};
 use lattice_rules::{Bounds, Claim, Side, Span};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use serde::Serialize;
 use std::{collections::BTreeSet, fmt, process::ExitCode};
 

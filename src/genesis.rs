@@ -6,10 +6,7 @@ use lattice_execution::Executor;
 use lattice_protocol::{
     Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Rules, Succession,
 };
-use lattice_testnet::{
-    scenario::{RulesTable, check_rules},
-    tell,
-};
+use lattice_wording::{RulesTable, check_rules, tell};
 use serde::Serialize;
 use std::{
     fmt,

@@ -7,7 +7,7 @@ use lattice_execution::{
     Clock, CpuShare, Executor, Reference, Stopwatch, check_cpu_clocks, weigh_probe,
 };
 use lattice_protocol::Weighing;
-use lattice_testnet::{scenario::parse_period, tell};
+use lattice_wording::{parse_period, tell};
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
 

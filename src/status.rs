@@ -6,7 +6,7 @@ use crate::{
 use lattice_api::client::ClientError;
 use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
 use lattice_node::Wait;
-use lattice_testnet::scenario::parse_period;
+use lattice_wording::parse_period;
 use serde::Serialize;
 use std::{fmt, process::ExitCode, time::Duration};
 

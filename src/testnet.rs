@@ -1,4 +1,4 @@
-//! The commands of test networks.
+//! The commands of test networks, which a chain can leave out of its program.
 
 use crate::exit::Unavailable;
 use lattice_testnet::{commands, run, sim, sweep, validator};

@@ -8,7 +8,7 @@ use crate::{exit::Declined, keyring::KeyFiles, output::Output};
 use anyhow::{bail, ensure};
 use lattice_api::wire::{ErrorCode, Stage};
 use lattice_protocol::{Change, Motion, Petition};
-use lattice_testnet::tell;
+use lattice_wording::tell;
 use std::{path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]

@@ -20,4 +20,4 @@ pub mod summary;
 pub mod sweep;
 pub mod validator;
 
-pub use lattice_wording::tell;
+use lattice_wording::tell;
