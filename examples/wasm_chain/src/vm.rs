@@ -1,8 +1,13 @@
 //! wasmi behind [`Executor`].
 
-use crate::{BROUGHT, FETCHED, LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources};
+use crate::{
+    BROUGHT, FETCHED, LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources,
+};
 use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState};
-use std::{hint::black_box, path::{Path, PathBuf}};
+use std::{
+    hint::black_box,
+    path::{Path, PathBuf},
+};
 use wasmi::{
     CompilationMode, Config, EnforcedLimits, Engine, Error, Linker, Module, Store, TrapCode,
     TypedFunc, TypedResumableCall, TypedResumableCallOutOfFuel, errors::ErrorKind,
