@@ -34,6 +34,10 @@ impl de::Visitor<'_> for EitherForm {
         Ok(number)
     }
 
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<u64, E> {
+        number.try_into().map_err(|_| E::invalid_value(de::Unexpected::Signed(number), &self))
+    }
+
     fn visit_str<E: de::Error>(self, text: &str) -> Result<u64, E> {
         let number = text.parse().ok().filter(|_| !text.starts_with('+'));
         number.ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
