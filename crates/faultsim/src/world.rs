@@ -229,6 +229,7 @@ impl<'a> World<'a> {
         }
         if self.summary.outcome != Outcome::WaitsForEver {
             self.await_elections()?;
+            self.await_first_resizing()?;
         }
         self.await_first_handover()?;
         self.count_losses()?;

@@ -19,7 +19,8 @@ fn through(sets: &[&[ValidatorId]], heal_at: Millis, faults: Vec<(Millis, Fault)
 #[test]
 fn seeds_that_resize_keep_every_promise() {
     for seed in 40_000_004..40_000_007 {
-        let summary = run(&Plan::new(seed)).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        let plan = Plan { must_resize: true, ..Plan::new(seed) };
+        let summary = run(&plan).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
         assert!(summary.resizings > 0, "seed {seed}: {summary:?}");
     }
 }

@@ -19,6 +19,8 @@ use rand::seq::IteratorRandom;
 const LOOKED_AT_EVERY: Millis = 500;
 /// For its approvals and its notice, two calls, and a wait for leavers' reports.
 const ELECTION_HEIGHTS: u64 = 5 * SNAPSHOT_HEIGHTS;
+/// A block lapses after five minutes of log time, which runs slower than real time in an outage.
+const LONGEST_WAIT_FOR_A_LAPSE: Millis = 600_000;
 
 impl World<'_> {
     pub(super) fn reform(&mut self) -> Result<()> {
@@ -131,10 +133,10 @@ impl World<'_> {
         };
         while held(self) < asked && self.plan.style != Style::Disaster {
             let (before, mut until) = (held(self), self.height() + ELECTION_HEIGHTS);
-            let mut grown = (self.height(), self.now);
+            let (mut grown, began) = ((self.height(), self.now), self.now);
             while held(self) == before {
                 grown = if self.height() > grown.0 { (self.height(), self.now) } else { grown };
-                if self.is_a_staked_block_parked() {
+                if self.waits_for_a_lapse() && self.now - began < LONGEST_WAIT_FOR_A_LAPSE {
                     until = grown.0 + ELECTION_HEIGHTS;
                 }
                 let is_in_time = grown.0 < until && self.now - grown.1 < PROMISED;
@@ -150,13 +152,35 @@ impl World<'_> {
         Ok(())
     }
 
-    /// A leaver's report on one holds up any handover until it lapses (G6).
-    fn is_a_staked_block_parked(&self) -> bool {
-        let is_such = |it: &OpenBlock| {
-            it.lapses_us().is_some() && !(it.evidence.is_empty() && it.held.is_empty())
+    /// Rotations can put a resizing off until all blocks have their verdicts, which would end the run.
+    pub(super) fn await_first_resizing(&mut self) -> Result<()> {
+        let has_resized = |world: &Self| {
+            let handovers = world.history.eras.succession.handovers().iter();
+            handovers.flat_map(|it| &it.changes).any(|it| it.occupancy().is_some())
         };
+        let until = self.now + PROMISED;
+        while self.plan.must_resize && !has_resized(self) {
+            ensure!(self.now < until, "resizing: none has come a minute after the last verdict");
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// A leaver's report on a block without data holds up its handover until that block lapses (G6).
+    fn waits_for_a_lapse(&self) -> bool {
         let mut nodes = self.healed.iter().filter_map(|&index| self.machines[index].serving());
-        nodes.next().is_some_and(|it| it.handle.settled().ledger.open_blocks().any(is_such))
+        let Some(ledger) = nodes.next().map(|it| it.handle.settled().ledger.clone()) else {
+            return false;
+        };
+        let hindered = ledger.open_motions().filter_map(|open| match ledger.obstacle(open) {
+            Some(Obstacle::Staked(leaver)) => Some(leaver),
+            _ => None,
+        });
+        let passed = ledger.scheduled().iter().flat_map(|it| &it.motion.changes);
+        hindered.chain(passed.filter_map(Change::retires_keys)).any(|leaver| {
+            let binds = |it: &OpenBlock| it.has_reported(leaver) || it.held.contains_key(&leaver);
+            ledger.open_blocks().any(|it| it.lapses_us().is_some() && binds(it))
+        })
     }
 
     fn height(&self) -> u64 {
