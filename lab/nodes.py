@@ -7,6 +7,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -55,8 +56,9 @@ class Nodes:
         self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
         # An upgrade begins with a release that needs no `init`, and has none.
         if "\n  init " in self.run("--help"):
-            for validator in range(count):
-                self.run(f"init {self.flags(validator)}")
+            # Each checks every key of the genesis.
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda it: self.run(f"init {self.flags(it)}"), range(count)))
 
     def peer_address(self, validator: int) -> str:
         return self.address(validator)

@@ -38,7 +38,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::resolve(args.settings)?;
-    let (secrets, genesis) = node::load_keys_and_genesis(&config)?;
+    let (secrets, genesis) = node::load_keys_and_genesis(&config, None)?;
     let path = signing_record::place(&config, genesis.id())?;
     let (folder, ownership) = data_folder::inspect(&config, &genesis)?;
     let known = Known::read(genesis.clone(), folder.clone());

@@ -24,6 +24,8 @@ class Programs:
 
 
 class Network(Nodes):
+    genesis_options = ""
+
     def __init__(self, programs: Programs, folder: Path, count: int) -> None:
         folder.mkdir()
         for validator in range(count):

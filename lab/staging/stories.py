@@ -1,17 +1,18 @@
 """Each story takes a network that is up, and returns its figures."""
 
+import itertools
 import shutil
 import subprocess
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from checker.formats import Json
 from lab.drills.network import demand, verdict_path
-from lab.nodes import PATIENCE_S, eventually
+from lab.nodes import PATIENCE_S, BrokenError, eventually
 from lab.staging.clients import Clients, without_proof
 from lab.staging.network import HOLDING, Network
 
@@ -225,7 +226,14 @@ def own_chain(network: Network, _: ExitStack) -> Json:
     """A chain's program has worker processes, which must end with the release that started them."""
 
     def decide(slot: int) -> None:
-        network.run(f"submit --key shard0.key --slot {slot} --units 9 --node {network.address(0)}")
+        def attempt() -> str | None:
+            """A producer whose node goes away sends its block again."""
+            block = f"--key shard0.key --slot {slot} --units 9 --salt {bytes(32).hex()}"
+            with suppress(BrokenError):
+                return network.run(f"submit {block} --node {network.address(0)}")
+            return None
+
+        eventually(f"slot {slot} to be accepted", attempt)
 
     def children() -> set[str]:
         lists = Path(f"/proc/{network.processes[0].pid}/task").glob("*/children")
@@ -234,8 +242,15 @@ def own_chain(network: Network, _: ExitStack) -> Json:
     decide(0)
     workers = children()
     network.stage(network.everyone)
-    network.await_next(network.everyone)
-    network.await_health(network.everyone)
-    decide(1)
+    network.await_agreement()
+    seen_s = [time.monotonic()]
+    while not all(map(network.runs_next, network.everyone)):
+        decide(len(seen_s))
+        seen_s.append(time.monotonic())
+        demand(seen_s[-1] < seen_s[0] + PATIENCE_S, "the switch never came")
+    decide(len(seen_s))
+    seen_s.append(time.monotonic())
+    pause_s = round(max(later - earlier for earlier, later in itertools.pairwise(seen_s)), 2)
+    demand(pause_s < LONGEST_PAUSE_S, f"the switch paused verdicts for {pause_s} s")
     demand(workers and not workers & children(), "a worker of the earlier release is left")
-    return {}
+    return {"pause_s": pause_s}

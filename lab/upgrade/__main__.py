@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from checker import formats
-from checker.formats import Json
+from checker.formats import Json, Place
 from lab.nodes import SHARDS, BrokenError, Nodes, eventually
 from lab.upgrade import motions
 from lab.upgrade.traffic import Traffic
@@ -127,11 +127,12 @@ def is_spared(verdict: Json, nodes: Nodes) -> bool:
     return bool(version < 5 and verdict.get("reason") == "unchecked")
 
 
-def check_verdicts(verdicts: list[Json], traffic: Traffic) -> None:
+def check_verdicts(verdicts: list[Json], traffic: Traffic, sent_to_old: set[Place]) -> None:
     for verdict in verdicts:
         place, slashed = formats.place(verdict), verdict["slashed"]
         is_right = (verdict["decision"] == "accept") == traffic.is_good[place]
-        is_excused = is_old_rejection(verdict) or is_spared(verdict, traffic.nodes)
+        is_left_open = place in sent_to_old and is_spared(verdict, traffic.nodes)
+        is_excused = is_old_rejection(verdict) or is_left_open
         require(is_right or is_excused, f"the wrong decision on {place}")
         require(set(slashed) <= set(traffic.liars), f"{place} slashes the honest: {slashed}")
     are_new = [not is_old_rejection(own) for own in verdicts if own["decision"] == "reject"]
@@ -188,9 +189,11 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
     nodes.lattice = new
     if arguments.pace is None:
         kill_all(nodes, rng)
+        sent_to_old = set(traffic.is_good)
         started = restart(nodes, rng)
     else:
         started = upgrade_one_by_one(nodes, arguments.pace, rng)
+        sent_to_old = set(traffic.is_good)
     for validator in everyone:
         nodes.get(validator, "/health")
     ready_s = time.monotonic() - started
@@ -200,7 +203,7 @@ def upgrade(nodes: Nodes, traffic: Traffic, arguments: argparse.Namespace) -> Js
     if served:
         nodes.run("verify verdicts.jsonl")
     require(without_proofs(verdicts[: len(served)]) == without_proofs(served), "a verdict changed")
-    check_verdicts(verdicts, traffic)
+    check_verdicts(verdicts, traffic, sent_to_old)
     check_stakes(nodes, verdicts, traffic.liars)
     if has_motions:
         rules = motions.finish_pending(nodes)

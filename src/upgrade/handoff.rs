@@ -3,6 +3,7 @@
 
 use crate::files;
 use anyhow::Context;
+use lattice_protocol::{Committee, Digest};
 use rustix::{
     fs::{MemfdFlags, ftruncate, memfd_create},
     process::{Pid, WaitOptions, getpgid, getpid, waitpid},
@@ -29,15 +30,17 @@ const WORKERS_AWAITED_FOR: Duration = Duration::from_secs(2);
 pub struct Handoff {
     /// See [`lattice_node::Fence::ready_at`].
     pub ready_at: Option<u64>,
+    /// The one whose genesis keys the node has checked.
+    pub checked_network: Option<Digest>,
     /// The key, genesis or settings that came through pipes, which the next program would find empty.
     piped: BTreeMap<PathBuf, String>,
 }
 
 /// Starts `program` as this process was started.
-pub fn command(program: &Path, ready_at: Option<u64>) -> anyhow::Result<Command> {
+pub fn command(program: &Path, network: Digest, ready_at: Option<u64>) -> anyhow::Result<Command> {
     let mut input = File::from(memfd_create("handoff", MemfdFlags::CLOEXEC)?);
-    let piped = files::piped().clone();
-    input.write_all(&serde_json::to_vec(&Handoff { ready_at, piped })?)?;
+    let (checked_network, piped) = (Some(network), files::piped().clone());
+    input.write_all(&serde_json::to_vec(&Handoff { ready_at, checked_network, piped })?)?;
     input.rewind()?;
     let mut command = Command::new(program);
     command.args(env::args_os().skip(1).filter(|word| word != "--"));
@@ -50,13 +53,20 @@ pub fn receive() -> anyhow::Result<Handoff> {
     if env::var_os(VARIABLE).is_none() {
         return Ok(Handoff::default());
     }
-    let Handoff { ready_at, piped } = serde_json::from_reader(io::stdin().lock())
+    let mut handoff: Handoff = serde_json::from_reader(io::stdin().lock())
         .with_context(|| format!("{VARIABLE} is set, and only a node may set it"))?;
     // It may hold the key.
     ftruncate(io::stdin(), 0)?;
-    files::piped().extend(piped);
+    files::piped().append(&mut handoff.piped);
     bury_workers();
-    Ok(Handoff { ready_at, ..Handoff::default() })
+    Ok(handoff)
+}
+
+/// The genesis file, if it is of the network that was `checked`, whose id covers all its keys. Among 900,
+/// checking those again would be most of a switch's pause.
+pub fn genesis_of(checked: Digest, file: &Path) -> Option<Committee> {
+    let committee = Committee::new(files::read_json(file, "a genesis file").ok()?).ok()?;
+    (*committee.id() == checked).then_some(committee)
 }
 
 /// The earlier program's are this one's children, and its data source may still hold locks and ports.

@@ -8,7 +8,7 @@ use super::{
 };
 use anyhow::{Context, bail, ensure};
 use lattice_node::Staging;
-use lattice_protocol::PROTOCOL_VERSION;
+use lattice_protocol::{Digest, PROTOCOL_VERSION};
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -52,6 +52,7 @@ impl Tried {
 pub struct Program {
     path: PathBuf,
     stamp: Stamp,
+    network: Digest,
 }
 
 impl Program {
@@ -60,7 +61,7 @@ impl Program {
         let name = self.path.display();
         rights::check(&self.path)?;
         ensure!(stamp_of(&fs::metadata(&self.path)?) == self.stamp, "{name} has just changed");
-        let mut command = handoff::command(&self.path, ready_at)?;
+        let mut command = handoff::command(&self.path, self.network, ready_at)?;
         tracing::info!(program = %name, "executing the staged program");
         lattice_process::flush_logs();
         Err(command.exec()).with_context(|| format!("cannot execute {name}"))
@@ -70,13 +71,14 @@ impl Program {
 pub struct Staged {
     folder: PathBuf,
     own: Card,
+    network: Digest,
     tried: BTreeMap<PathBuf, Tried>,
     is_unreadable: Option<String>,
 }
 
 impl Staged {
-    pub fn at(folder: PathBuf, own: Card) -> Self {
-        Self { folder, own, tried: BTreeMap::new(), is_unreadable: None }
+    pub fn at(folder: PathBuf, own: Card, network: Digest) -> Self {
+        Self { folder, own, network, tried: BTreeMap::new(), is_unreadable: None }
     }
 
     /// Tries what is new there.
@@ -97,7 +99,7 @@ impl Staged {
             };
             let tried = earlier.remove(&path).filter(holds).unwrap_or_else(|| Tried {
                 stamp,
-                outcome: trial::run(&path, self.own),
+                outcome: trial::run(&path, self.own, self.network),
                 at: Instant::now(),
             });
             self.tried.insert(path, tried);
@@ -106,7 +108,10 @@ impl Staged {
 
     fn trials(&self) -> impl Iterator<Item = (Program, &Trial)> {
         self.tried.iter().filter_map(|(path, Tried { stamp, outcome, .. })| {
-            Some((Program { path: path.clone(), stamp: *stamp }, outcome.as_ref().ok()?))
+            Some((
+                Program { path: path.clone(), stamp: *stamp, network: self.network },
+                outcome.as_ref().ok()?,
+            ))
         })
     }
 

@@ -5,7 +5,7 @@ use super::{handoff, rights};
 use anyhow::{Context, bail, ensure};
 use lattice_execution::{Executor, Workload};
 use lattice_node::THIS_RELEASE;
-use lattice_protocol::Release;
+use lattice_protocol::{Digest, Release};
 use serde::{Deserialize, Serialize};
 use std::{
     any::type_name,
@@ -49,10 +49,10 @@ pub struct Trial {
 }
 
 /// Fails unless `program` may be run, and is a node of the same kind as `own`.
-pub fn run(program: &Path, own: Card) -> anyhow::Result<Trial> {
+pub fn run(program: &Path, own: Card, network: Digest) -> anyhow::Result<Trial> {
     rights::check(program)?;
     let [mut output, mut errors] = [memory_file()?, memory_file()?];
-    let mut command = handoff::command(program, None)?;
+    let mut command = handoff::command(program, network, None)?;
     command.arg(FLAG).stdout(output.try_clone()?).stderr(errors.try_clone()?);
     let status = await_end(command.spawn().context("it cannot be run")?)?;
     let (output, errors) = (text_of(&mut output)?, text_of(&mut errors)?);
