@@ -38,7 +38,7 @@ start, and 0.44 s to the next final height.
 
 **The genesis keys.** While sizing the drill for 900 I found that each start spends 1.95 s of CPU on their proofs of
 possession. That would have been inside the pause, and no run among seven showed it. The old program now hands over the
-id of the network that it has checked.
+id of the network that it has checked. Checking the settings of such a node then took 0.09 s in place of 1.77 s.
 
 **When nodes approve.** At the ledger's threshold of `q + f ÷ 2`, a lying third can signal, stay away, and leave too few.
 That used to end in a lapse, and now it would be a halt. So nodes wait for every present seat, and for at most three
@@ -52,7 +52,8 @@ also asks its link, and calls the roll for 10 s in each minute while stragglers 
 **The next release for tests.** A switch in the environment would ship in the program. A script cannot vote. So CI
 compiles a scratch copy with `PROTOCOL_VERSION + 1`, which took 2 to 2.5 minutes on the busy host with its libraries
 cached. It keeps the link's version, so only the fence keeps the two releases apart. It also
-[cannot execute](verdicts-in-the-journal.md) this release's batches.
+[cannot execute](verdicts-in-the-journal.md) this release's batches. A real release will have another link version too, so I
+ran all stories once against such a build. They passed, with a pause of 1.01 s, and 1.14 s for a chain's own program.
 
 ## What else the drills and the reading found
 
