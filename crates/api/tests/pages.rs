@@ -4,6 +4,9 @@
 #[expect(dead_code, reason = "the tests of the API use the rest")]
 mod network;
 
+#[path = "pages/full_size.rs"]
+mod full_size;
+
 use futures::future::join_all;
 use lattice_api::wire::{Outcome, alarm_cause};
 use lattice_execution::Output;

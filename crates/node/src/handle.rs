@@ -1,5 +1,7 @@
 //! What other threads can see of a node, and ask of it.
 
+mod still;
+
 use crate::{
     Departure, Fork, Outdated, RosterState, Wait,
     chain::Stakes,
