@@ -1,0 +1,59 @@
+# Towards a CI of a quarter of an hour
+
+Date: 2027-01-10 · Kind: decision · Crate: ci · Status: stands
+
+**The problem.** CI took 33 minutes on 32 cores, kept no times, and ran real networks beside compilers. A reading of the scripts blamed repeated builds, one lock on the target folder, and checks that started in alphabetical order.
+
+That was only part of it. Timed one by one or by samples, the checks came to far more than the 28,800 CPU seconds that 32 cores have in 15 minutes, and a sample of the fault seeds put those alone at about 20,000. No order of checks could have helped until that had shrunk.
+
+## What each change gains
+
+These were measured one at a time on a busy host, mostly in one run each.
+
+| Change | Gain |
+|---|---|
+| [A simulation's nodes share pairings](one-pairing-for-all-nodes.md) | Seeds 0 to 3 take 23 s of CPU, not 51 |
+| Built libraries are kept outside the checkout | The planted bugs' build takes 777 s of CPU, not 1,724. The WebAssembly chain's takes 1,284, not 2,430. The second figures are from the busy host, and the first from a full run |
+| Old releases are kept by commit and compiler | 1,750 s of CPU for 0.6.0, in each run |
+| The package's build is the release build | No further build for that |
+| The simulator's 18 test programs are one | 17 links fewer. The one that is left has 133 MB. Not timed |
+| Test programs run side by side | The nine of `whole-tests` take 117 s together, and their own times add up to 319 s |
+
+## The schedule
+
+Each script has one line that gives its cores, its usual length and the builds that it needs. So a new check edits no shared table.
+
+- All builds start at once. The others are nice to the workspace's, so that simulations can soon fill the cores that a build's last links leave idle.
+- A check on the real clock waits for every build, and starts when its cores are free. On 2 cores most run alone.
+- Simulations run at `SCHED_IDLE`. They had nice 19 before, but lanes run at nice 5, against which that weighs five times as much.
+- Two checks are a few threads of four to six minutes. At an idle share they would end last, so they get whole cores.
+
+## What lost
+
+| Option | Why |
+|---|---|
+| `opt-level = 2` for our crates | Two of the simulator's stories took 15.3 s for 17.5, and a test of the link 9.4 s for 9.6. The build took 2,613 s of CPU for 1,990, though a protocol had been added in between. The profiles were full of calls that had not been inlined, so we had guessed at half |
+| Pinning real networks to cores | They are mostly idle: `growth` uses 1.3 cores and `commands` 2.1. And `lattice run` takes its CPU share from the cores that it sees, so they would have stopped seeing the host's noise |
+| Two phases, simulations and then real clocks | The second would take five minutes or more with most cores idle |
+| `cargo-nextest` | It gives each test its own process. Users run `cargo test`, and [one bug](a-fine-clock-taken-for-coarse.md) showed only among a program's other threads |
+| Keeping our own crates in the cache too | Cargo goes by files' times, so it could take another checkout's crates. It would also flatter repeated runs of one commit |
+| The 48-validator seeds first, in the old loop over ranges | We meant to spare the end their long tail. With 9 and 3 threads at an idle share they took 8.5 minutes, and all other seeds waited |
+
+## The first full run
+
+On `c50d6572`, with warm libraries and 32 cores. The workspace was built after 146 s, and the last build ended at 302 s. All checks on the real clock had ended at 638 s, and all but `fault-seeds` at 701 s, after 18,059 s of CPU.
+Five of those checks failed. One of them, `whole-tests`, failed in a test on the real clock that had also failed outside CI.
+
+| Check | Took | CPU | Check | Took | CPU |
+|---|---|---|---|---|---|
+| `unit-tests` | 489 s | 2,274 s | `resizing` | 288 s | 666 s |
+| `virtual-tests` | 554 s | 1,965 s | `commands` | 296 s | 625 s |
+| `chain-faults` | 272 s | 1,089 s | `growth` | 322 s | 418 s |
+| `links-900` | 362 s | 1,006 s | `checker` | 164 s | 340 s |
+| `long-stories` | 253 s | 664 s | `whole-tests` | 117 s | 325 s |
+| `planted-bugs` | 427 s | 644 s | `lints` | 618 s | 210 s |
+
+**It missed the quarter of an hour.** `fault-seeds` was still running after 24 minutes, though other builds shared the host from the twelfth. It ran its 13 ranges in turn, and each waited for its slowest seed, which can take over a minute.
+All 2,374 seeds now come from one queue. They need about 10,000 s of CPU, so the sum allows 15 to 16 minutes. No full run had confirmed that when this was written, and the quick tier had not been timed.
+
+**What is left to try.** The seeds still spend about a tenth on checks of entries, proofs of keys and derivations of keys, which their nodes could share too. Five builds each compile `frozen` and `api` anew, and two of them hardly run either.
