@@ -30,7 +30,8 @@ struct Hearing {
     known: Mutex<(Arc<Committee>, u64)>,
 }
 
-/// Gives `take_news` whatever clients prove after `committee`, each part once and in order.
+/// Gives `take_news` whatever clients prove after `committee`, each part once and in order. Proof
+/// of a continuation comes unchecked.
 pub async fn hear_followers_without_a_seat(
     listener: TcpListener,
     committee: Arc<Committee>,
@@ -77,6 +78,12 @@ async fn take_proof(
     State(hearing): State<Arc<Hearing>>,
     Submission(testimony): Submission<Testimony>,
 ) -> Result<Json<TestimonyReceipt>, ErrorBody> {
+    // Only the node has the handovers to check it, so each may be a lie.
+    if let continued @ Some(_) = testimony.continued {
+        (hearing.take_news)(Testimony { continued, ..Testimony::default() });
+        tokio::time::sleep(REST_AFTER_LIE).await;
+        return Ok(Json(TestimonyReceipt { news: false }));
+    }
     let receipt = {
         let (committee, view) = &mut *hearing.known.lock().await;
         let (news, receipt) = testimony.news(committee, *view);

@@ -10,9 +10,7 @@ use crate::{
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
-use lattice_protocol::{
-    Committee, Digest, Finality, Handover, Identity, Secret, ValidatorId, era_of,
-};
+use lattice_protocol::{Committee, Digest, Finality, Identity, Secret, ValidatorId, era_of};
 use lattice_store::{
     CANDIDATE, Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError,
     StoredSuccession,
@@ -93,7 +91,7 @@ pub async fn find_seat_beside_clients(
     disk: Arc<dyn Disk>,
     signing: Arc<dyn SigningDisk>,
     socket: &mut dyn Socket,
-    mut shown_by_clients: impl FnMut() -> Option<(Vec<Handover>, Option<Finality>)>,
+    mut shown_by_clients: impl FnMut() -> Option<Testimony>,
     seed: [u8; 32],
 ) -> Result<FoundSeat, NodeError> {
     let succession = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &*signing)?;
@@ -115,9 +113,9 @@ pub async fn find_seat_beside_clients(
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
     let (mut shown, mut candidate) = (None, None);
     loop {
-        while let Some((handovers, finality)) = shown_by_clients() {
-            shown = finality.clone().or(shown);
-            courier.hear(Testimony { handovers, finality, continued: None });
+        while let Some(testimony) = shown_by_clients() {
+            shown = testimony.finality.clone().or(shown);
+            courier.hear(testimony);
         }
         let now = Instant::now();
         if let Some(known) = courier.settled(now)?

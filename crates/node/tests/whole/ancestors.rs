@@ -1,7 +1,10 @@
 //! Three of four go back to snapshots from before the network was continued.
 
 use crate::cluster::{Cluster, pass};
-use lattice_node::{Message, Node, Tap, Wait, anchor_in, begin_log, check_history};
+use lattice_node::{
+    Continuation, Message, Node, Tap, Testimony, Wait, anchor_in, begin_log, check_history,
+    find_seat_beside_clients,
+};
 use lattice_protocol::{Anchor, Change, Committee, Secret, ValidatorId, VoteKind};
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{ops::Range, sync::Arc};
@@ -185,6 +188,32 @@ async fn so_does_a_witness_whose_log_goes_on() {
     pass(10).await;
     assert_eq!(cluster.node(0).wait(), Some(Wait::Genesis));
     assert!((1..4).all(|node| cluster.node(node).is_ready()));
+}
+
+/// The only witness is a client of a new operator's node, which has the old file too.
+#[tokio::test(start_paused = true)]
+async fn a_node_without_a_seat_passes_a_client_s_proof_on() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
+    (0..4).for_each(|node| cluster.kill(node));
+    let folder = cluster.machines[WITNESS].disk.clone();
+    continue_from(&mut cluster, WITNESS, anchor_in(&first, folder, [0; 32]).unwrap().unwrap());
+    pass(45).await;
+    let newest = cluster.node(0).settled().finality.clone();
+    let continued = Continuation::after(0, &cluster.node(0).succession(), newest);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    cluster.machines[WITNESS].address = Some("newcomer:1".into());
+    let (genesis, mut socket) = (first.clone(), cluster.plug_in(WITNESS));
+    tokio::spawn(async move {
+        let mut proof = Some(Testimony { continued, ..<_>::default() });
+        let (disk, signing) = (Arc::new(MemoryDisk::new()), Arc::<MemorySigningDisk>::default());
+        let (secret, shown) = (Secret::test_newcomer(0, 0), || proof.take());
+        find_seat_beside_clients(&genesis, &secret, disk, signing, &mut socket, shown, [0; 32])
+            .await
+    });
+    assert!(!do_they_go_on_with(&mut cluster, first, snapshots).await);
 }
 
 /// The old history goes past the anchor, and so many of the three rotate their keys there.

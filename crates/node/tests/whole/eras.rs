@@ -836,7 +836,12 @@ async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof()
     cluster.produce(1).await;
     cluster.rotate_all(0).await;
     let finality = cluster.node(0).settled().finality.clone().unwrap();
-    let mut proof = Some((crate::cluster::handovers(cluster.node(0), 1), Some(finality.clone())));
+    let handovers = crate::cluster::handovers(cluster.node(0), 1);
+    let mut proof = Some(lattice_node::Testimony {
+        handovers,
+        finality: Some(finality.clone()),
+        continued: None,
+    });
     assert_eq!(era_of(finality.header.view), 1);
     (0..4).for_each(|node| cluster.kill(node));
 
