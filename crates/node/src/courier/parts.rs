@@ -50,3 +50,13 @@ pub fn burst(known: &StoredSuccession, era: u64, call: Call) -> Vec<Content> {
         |(left, parts)| Content::Parts { parts, ends_burst: (left == 0).then_some(doublings) };
     (0..burst.len()).rev().zip(burst).map(letter).collect()
 }
+
+#[test]
+fn each_part_of_an_index_of_many_motions_fits_a_letter() {
+    let changes = vec![Change::RetireShard { shard: 0 }];
+    let motion = lattice_protocol::Motion { validator: u16::MAX, serial: u32::MAX, changes };
+    for change in Change::indexed(std::iter::repeat_n(&motion, 2000)) {
+        let bytes = encoded(&Part::Change(change, Digest::default())).len();
+        assert!(bytes <= LETTER_BYTES - ENVELOPE_BYTES, "one has {bytes} bytes");
+    }
+}

@@ -10,8 +10,8 @@ const TAG: &[u8] = b"motions";
 const INDEXED_SINCE_PROTOCOL: u16 = 7;
 /// A motion's author and serial, and the place and number of its changes.
 const ENTRY_BYTES: usize = 11;
-/// A change must fit a datagram.
-const MOST_ENTRIES: usize = 64;
+/// A change must fit one of the courier's letters, where an extension travels in hexadecimal.
+const MOST_ENTRIES: usize = 32;
 
 impl Motion {
     /// Those that its id covers: all but the slate that an election has gained by the time it passes.
@@ -93,7 +93,7 @@ mod tests {
         let handover = Handover { header, view, parent_view, certificate, stakes, state, changes };
         assert_eq!(Vec::from_iter(handover.motions()), signed);
         let index = Vec::from_iter(handover.changes.iter().filter(|it| it.is_index()));
-        assert_eq!(index.len(), 4);
+        assert_eq!(index.len(), 7);
         assert_eq!(index[0].check_parts(), Err(ChangeError::Extension), "a motion can forge one");
     }
 }
