@@ -12,7 +12,8 @@ store needs many requests at once, and a swamped one few.
 
 A first try begins at once. Its 30 s count from the last success of a fetch that began no later, so a queue that moves loses
 no work. Each try that runs out doubles the next. After a slow failure a block needs a place, of which its shard has one and
-gains one with each success.
+gains one with each success. A block rests for 10 s after a try has run out, and for a minute if others then succeed after
+a silence. A leader lets few blocks in for a store that serves none (W13).
 
 The study's prototype gave old blocks one place for good, and counted a try's time from its start. The study measured 164 s
 for it on the first line below.
@@ -25,11 +26,13 @@ bounds of its tests.
 
 | Store | 0.6.0 | Now |
 |---|---|---|
-| A line for 5 requests a second | under 80 s | 78 s |
-| 4, 3 and 2 threads of a second each | under 80, 170 and 360 s | 77, 142 and 294 s |
-| A line for 2 requests a second | under 540 s | 991 s |
-| A line for 1 request a second | Good blocks rejected | 2,454 s |
+| A line for 5 requests a second | under 80 s | under 80 s |
+| 4, 3 and 2 threads of a second each | under 80, 170 and 360 s | under 80, 170 and 360 s |
+| A line for 2 requests a second | under 540 s | 654 s |
+| A line for 1 request a second | Good blocks rejected | 3,327 s |
 
 The last two lose work: so many fetches share the line that their blocks lapse before any ends.
 
-A fetch that hangs under a lock of its source is the other loss. Its tries double, and each holds up all others.
+A fetch that hangs under a lock of its source is the other loss. Each of its tries holds up all others. They wait 32 s in
+the first case of `tests/blocking.rs`, or 65 s if the client blocks its threads. On a distant store they wait up to 122 s, or
+909 s.

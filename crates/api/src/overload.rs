@@ -25,7 +25,8 @@ pub fn held_shards(ledger: &Ledger) -> impl Iterator<Item = u16> {
 
 /// Whether the shard's own blocks are why it has no room.
 pub fn is_own_fault(ledger: &Ledger, shard: u16) -> bool {
-    ledger.is_held_up_by_data(shard) || held_shards(ledger).any(|held| held == shard)
+    let waiting = ledger.open_blocks_of(shard).filter(|open| open.waits_for_data());
+    waiting.count() >= OWN_PLACES || held_shards(ledger).any(|held| held == shard)
 }
 
 /// Names the block that has waited for its data for longest, once that is long.

@@ -1,10 +1,10 @@
-//! When a validator says that a block's data has not come (E7).
+//! When a validator says that a block's data has not come (E7), and what the plan makes of that (W13).
 
 use crate::{
     duty::Duty,
     task::{DutyKind, Priority},
 };
-use lattice_ledger::{Ledger, OpenBlock, Vote};
+use lattice_ledger::{Ledger, OWN_PLACES, OpenBlock, Vote};
 use lattice_protocol::ValidatorId;
 
 /// The age of a block from which it says so. Nothing is lost if the data comes a moment later.
@@ -12,6 +12,19 @@ const PATIENCE_US: u64 = 8_000_000;
 /// Those who stand in for liars or the dead are asked late, and a block must be parked before an
 /// objection opens its dispute (N3).
 const LEAST_WAIT_US: u64 = 3_000_000;
+
+/// A shard whose store seems to be down or swamped may still try a new block so often.
+const TRIAL_EVERY_US: u64 = 30_000_000;
+
+/// How many blocks a leader lets in for the sake of the shard's store. Those that wait for their data and were
+/// logged before `served_us` are taken to be lost, since the store has served a later one.
+pub(crate) fn room_at_the_store(ledger: &Ledger, shard: u16, served_us: u64) -> usize {
+    let newer = ledger.open_blocks_of(shard).filter(|open| open.logged_us > served_us);
+    if newer.clone().filter(|open| open.waits_for_data()).count() < OWN_PLACES {
+        return usize::MAX;
+    }
+    newer.map(|open| open.logged_us + TRIAL_EVERY_US).all(|due_us| ledger.now_us() >= due_us).into()
+}
 
 /// Whether the validator's word explains why it has not answered. No honest one gives that for a young block,
 /// so a liar that gives it at once is still found late.

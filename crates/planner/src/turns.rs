@@ -23,6 +23,8 @@ pub(crate) struct Shard {
     /// A moving average of its accepted blocks' lengths, which leans to the longer.
     pub length_us: Option<u64>,
     pub data_waits: RecentWaits,
+    /// When the newest of its accepted blocks was logged.
+    pub served_us: u64,
 }
 
 /// What a shard has logged.
@@ -65,8 +67,10 @@ impl Turns {
         *usual_us = (memory * *usual_us + length_us) / (memory + 1);
     }
 
-    pub fn note_data_wait(&mut self, shard: u16, wait: &DataWait) {
-        self.shard_mut(shard).data_waits.note(wait);
+    pub fn note_data_wait(&mut self, accepted: &OpenBlock, wait: &DataWait) {
+        let shard = self.shard_mut(accepted.block.shard);
+        shard.data_waits.note(wait);
+        shard.served_us = shard.served_us.max(accepted.logged_us);
     }
 
     /// Gives a block its turn when it is logged.

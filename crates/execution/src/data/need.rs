@@ -9,6 +9,10 @@ use lattice_protocol::{Digest, ValidatorId};
 const STALLED_AFTER_US: u64 = 10_000_000;
 /// An error that comes sooner is an answer, and no time limit of the source's own.
 const SHORTEST_LIMIT_US: u64 = 2_000_000;
+/// After a try has run out, the fetches that may have waited for a lock of its source have this long to show that.
+const FREED_WITHIN_US: u64 = 10_000_000;
+/// The rest of a block whose try seems to have held such a lock.
+const JAMMERS_REST_US: u64 = 60_000_000;
 /// No block stays open for as long as a try after so many.
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -22,6 +26,8 @@ pub(super) struct Need {
     /// A lane has failed on it, and waits until it has been fetched again.
     pub is_doubted: bool,
     pub wait: NoDataTimer,
+    /// Of its latest try.
+    pub began_us: u64,
     pub errors: u32,
     /// Those of its errors that took long, so that other fetches may have caused them.
     pub slow_errors: u32,
@@ -29,6 +35,8 @@ pub(super) struct Need {
     pub needs_place: bool,
     /// The tries that have run out of time.
     timeouts: u32,
+    /// When the latest of those ended.
+    timed_out_us: Option<u64>,
     holders: Vec<ValidatorId>,
     /// Whether it is fetched even for a duty that waits for spare time.
     is_worth_hedging: bool,
@@ -40,7 +48,6 @@ pub(super) enum State {
     #[default]
     Lacking,
     Fetching {
-        began_us: u64,
         /// From when its time counts.
         timed_from_us: u64,
     },
@@ -86,16 +93,28 @@ impl Need {
     /// Only a new try mends a broken connection, and only a longer one a slow store.
     pub fn has_timed_out(&self, now_us: u64) -> bool {
         let limit_us = (LONGEST_FETCH.as_micros() as u64) << self.timeouts.min(MOST_DOUBLINGS);
-        matches!(self.state, State::Fetching { timed_from_us, .. } if now_us >= timed_from_us + limit_us)
+        matches!(self.state, State::Fetching { timed_from_us } if now_us >= timed_from_us + limit_us)
     }
 
     /// It may stand in a queue behind a fetch that began at `served_us` and has just succeeded.
     pub fn note_progress_of(&mut self, served_us: u64, now_us: u64) {
-        if let State::Fetching { began_us, timed_from_us } = &mut self.state
-            && served_us <= *began_us
+        if let State::Fetching { timed_from_us } = &mut self.state
+            && served_us <= self.began_us
         {
             *timed_from_us = now_us;
         }
+    }
+
+    /// Whether a fetch that began at `served_us` has succeeded just after this block's try ran out.
+    pub fn may_have_held_up(&self, served_us: u64, now_us: u64) -> bool {
+        self.state == State::Lacking
+            && self.began_us <= served_us
+            && self.timed_out_us.is_some_and(|us| served_us < us && now_us <= us + FREED_WITHIN_US)
+    }
+
+    /// A longer try would only hold up all shards for longer.
+    pub fn blame_for_a_jam(&mut self, now_us: u64) {
+        (self.timeouts, self.rests_until_us) = (0, now_us + JAMMERS_REST_US);
     }
 
     pub fn note_error(&mut self, has_timed_out: bool, took_us: u64, now_us: u64) {
@@ -103,7 +122,11 @@ impl Need {
         self.needs_place = has_timed_out || took_us >= SHORTEST_LIMIT_US;
         self.errors += 1;
         self.slow_errors += u32::from(self.needs_place);
-        self.timeouts += u32::from(has_timed_out);
+        if has_timed_out {
+            self.timeouts += 1;
+            self.timed_out_us = Some(now_us);
+            self.rests_until_us = now_us + FREED_WITHIN_US + 1;
+        }
     }
 
     /// The copy may have been lost or damaged.

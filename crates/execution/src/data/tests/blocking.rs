@@ -97,8 +97,8 @@ fn known_issue_a_fetch_that_hangs_under_a_lock_costs_no_other_block_its_minute()
 
 /// Twenty shards, whose fetches take 5 s side by side until then.
 #[test]
-#[should_panic(expected = "blocks are still open")]
+#[should_panic(expected = "a block is late")]
 fn known_issue_nor_does_it_on_a_distant_store() {
-    let waits_s = beside_a_jam_s(Store::DistantUntilJammed(5), 20, 0);
-    assert!(waits_s.iter().all(|&it| it < 60), "{waits_s:?}");
+    let waits_s = [0, 1].map(|apart_s| beside_a_jam_s(Store::DistantUntilJammed(5), 20, apart_s));
+    assert!(waits_s.as_flattened().iter().all(|&it| it < 60), "a block is late: {waits_s:?}");
 }

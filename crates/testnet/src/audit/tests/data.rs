@@ -1,16 +1,19 @@
 //! P5 where some validators cannot get a block's data.
 
 use super::*;
-use crate::{records::BlockRecord, scenario::Scenario};
+use crate::{records::BlockRecord, scenario::Scenario, sim::simulate_with};
+use lattice_protocol::{Entry, Pass, PassCause, Signed};
 
 /// Of 40 validators, five get the data of the invalid blocks. None gets any from 30 s to 110 s.
-static SCARCE: LazyLock<Records> = LazyLock::new(|| {
+fn scarce() -> Plan {
     let text = "duration = '60s'\nnetwork = { validators = 40, shards = 2 }\n\
         groups = { fed = { count = 5 } }\n\
         event = [{ at = '0s', until = '20s', kind = 'invalid-blocks', per_minute = 6, group = 'fed', \
         data_for = 'fed' }, { at = '30s', until = '110s', kind = 'no-data', group = 'all' }]";
-    simulate(Plan::new(Scenario::parse(text).unwrap()), Timing::default())
-});
+    Plan::new(Scenario::parse(text).unwrap())
+}
+
+static SCARCE: LazyLock<Records> = LazyLock::new(|| simulate(scarce(), Timing::default()));
 
 fn p5_breaches(doctor: impl FnOnce(&mut Records)) -> usize {
     let mut records = SCARCE.clone();
@@ -88,6 +91,39 @@ fn p5_fails_any_rejection_for_lack_of_data() {
             );
         }
     }
+}
+
+/// The first breach of P5 in a run whose validators sign something else than their lanes find.
+fn with_planted(fault: impl Fn(&mut Entry)) -> String {
+    let records = simulate_with(scarce(), Timing::default(), |_, entry| fault(entry), |_, _| {});
+    Audit::of(&records).0.into_iter().find(|it| it.promise == P5).unwrap().breaches.remove(0)
+}
+
+#[test]
+fn p5_catches_lanes_that_vote_against_a_block_for_lack_of_data() {
+    let breach = with_planted(|entry| {
+        if let Entry::Pass(Signed {
+            message: Pass { cause: cause @ PassCause::NoData, .. }, ..
+        }) = entry
+        {
+            *cause = PassCause::Unavailable;
+        }
+    });
+    assert!(breach.contains("lacked its data"), "{breach}");
+}
+
+#[test]
+fn p5_catches_lanes_that_park_a_block_whose_data_they_have() {
+    let breach = with_planted(|entry| {
+        if let Entry::Reading(Signed { message: read, signature }) = *entry
+            && read.block.shard == 1
+        {
+            let message =
+                Pass { validator: read.validator, block: read.block, cause: PassCause::NoData };
+            *entry = Entry::Pass(Signed { message, signature });
+        }
+    });
+    assert!(breach.starts_with("shard 1") && breach.contains("not final"), "{breach}");
 }
 
 #[test]
