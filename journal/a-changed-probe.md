@@ -52,6 +52,14 @@ must be able to delete it. Clients that compute the id need no change.
 
 A false refusal costs a node until its next start, which the shipped unit makes 2 s later. A false pass can cost a verdict.
 
+## On real nodes
+
+The tester's script now passes, with one method added to its executor, which names its folder for the confined worker. All four nodes refused the heavier probe. With
+the weight declared, all four came up in turn, a block of 8.3 s was still refused, and one of 0.15 s was accepted. Each of these ran once.
+
+`lattice probe` measured that weight as 7.1, and the nodes' errors said 5.2 to 5.8. They give only what the other work cannot explain. So the error, which first
+advised its own factor as the weight, now says to measure it.
+
 ## What is left
 
 - A node that comes from 0.6.0 has no weighing, and neither has its genesis. It trusts the first probe that it meets.

@@ -31,8 +31,8 @@ pub trait ProbeRecord: Send + 'static {
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error(
     "the executor's probe does about {factor:.2} times the work that it did, which would move the \
-     network's time limits. Run the chain's last program, or one whose `Executor::probe_weight` is \
-     multiplied by that factor (docs/integration.md, \"Changing the probe\"). If you know that only the \
+     network's time limits. Run the chain's last program, or one whose `Executor::probe_weight` has \
+     been measured anew (docs/integration.md, \"Changing the probe\"). If you know that only the \
      machine differs, delete {compared_with}"
 )]
 pub struct ProbeChanged {
