@@ -4,7 +4,14 @@ Each entry tells one decision: the problem and how it was found, the options tha
 An entry describes the code of its day and is not kept up to date, so its file names, types and rule numbers may be gone. [The docs](../README.md#documentation) describe today's product.
 A `.patch` beside an entry holds a design that lost.
 
-This index lists the decisions that still stand, and then those that were replaced. Most other entries tell one bug each, and are named after it. `grep -il WORD *.md` finds them.
+[The index](INDEX.md) lists every entry by crate, with the key decisions and the undone fixes first. This page is a shorter way in: the decisions that shape the system, and the designs that they replaced.
+
+Each entry has a header under its title, from which `python journal/index.py` writes that index:
+
+    Date: 2027-01-10 · Kind: decision · Crate: ledger · Status: stands
+
+The kind is `decision`, `bug`, `measurement` or `review`, and the status is `stands`, `replaced` or `undone`. The crate is a folder of `crates/`, or `cli`, `ci`, `lab`, `checker` or `docs`.
+The headers of entries from before 0.7.0 are model-labelled, from each entry's name, opening and commit. An old bug's entry may say `stands` though its code has since gone.
 
 ## Decisions that stand
 
@@ -22,6 +29,8 @@ This index lists the decisions that still stand, and then those that were replac
 | A probe steadies each machine's ratio, and the genesis pins the reference machine | [calibration](calibration.md), [reference-cartel](reference-cartel.md) |
 | An open block goes to the new set at each handover | [a-blocks-judges](a-blocks-judges.md) |
 | Rules under which a promise cannot hold are refused | [safe-rules](safe-rules.md) |
+| Lack of data is never a verdict: a block is parked, and then lapses | [parking](parking.md) |
+| No one is slashed for a block that an old release's lanes left open | [disputes-that-old-lanes-left-open](disputes-that-old-lanes-left-open.md) |
 
 ### Running blocks
 
@@ -29,9 +38,10 @@ This index lists the decisions that still stand, and then those that were replac
 |---|---|
 | The planner asks one question: which lanes can give the missing answers soonest? | [one-question](one-question.md), [slow-lanes](slow-lanes.md), [limits-of-the-lanes](limits-of-the-lanes.md) |
 | Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md) |
-| A validator can have several lanes, each with the chain's executor in a worker process | [lanes](lanes.md), [worker](worker.md), [sleeping-executors](sleeping-executors.md) |
-| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [turns-at-a-store](turns-at-a-store.md), [check-executor](check-executor.md) |
-| Runs are timed on the CPU clock, in slices that filter out noise | [timing-noise](timing-noise.md), [speed-changes-in-mid-block](speed-changes-in-mid-block.md) |
+| A validator can have several lanes, each with the chain's executor in a confined worker | [lanes](lanes.md), [worker](worker.md), [confinement](confinement.md) |
+| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [tries-at-a-store](tries-at-a-store.md), [check-executor](check-executor.md) |
+| Runs are timed on the CPU clock, and a lane samples its speed at drawn moments | [timing-noise](timing-noise.md), [sampling-the-speed](sampling-the-speed.md), [a-calls-cost-in-every-slice](a-calls-cost-in-every-slice.md) |
+| A node does not start with a probe whose work has changed unannounced | [a-changed-probe](a-changed-probe.md) |
 | A data source has a process of its own, and a shard pays for all the lane time that it wastes | [source-that-ended-its-node](source-that-ended-its-node.md), [charging-for-wasted-lane-time](charging-for-wasted-lane-time.md) |
 
 ### The log and the network
@@ -60,6 +70,9 @@ This index lists the decisions that still stand, and then those that were replac
 | No command deletes history | [reset-of-another-seats-folder](reset-of-another-seats-folder.md), [leaving-a-history](leaving-a-history.md) |
 | A witness of lost history is heard from any address, with or without its folder | [calls-at-the-source](calls-at-the-source.md), [handovers-beside-the-record](handovers-beside-the-record.md) |
 | Giving up history makes a new id | [anchors](anchors.md), [anchors-after-a-fork](anchors-after-a-fork.md) |
+| A continuation loses nothing silently | [naming-what-is-given-up](naming-what-is-given-up.md), [positions-that-name-no-history](positions-that-name-no-history.md), [proof-of-a-continuation](proof-of-a-continuation.md) |
+| Witnesses' letters never change, and a flood only makes them wait | [letters-that-never-change](letters-that-never-change.md), [files-that-are-not-believed-alone](files-that-are-not-believed-alone.md), [strangers-wait-in-turn](strangers-wait-in-turn.md) |
+| A node serves only what its certified root proves | [serving-what-the-root-proves](serving-what-the-root-proves.md), [receipts-only-on-a-proof](receipts-only-on-a-proof.md), [going-on-past-lost-hashes](going-on-past-lost-hashes.md), [a-rivals-backup](a-rivals-backup.md) |
 
 ### Changing and serving a network
 
@@ -68,17 +81,21 @@ This index lists the decisions that still stand, and then those that were replac
 | A quorum's motion takes effect at a handover, and says what it takes for granted | [seats](seats.md), [premises-of-motions](premises-of-motions.md) |
 | Seats, shards and stakes can change, by hand or by a roster file | [adding-and-vacating-seats](adding-and-vacating-seats.md), [changing-shards-and-stakes](changing-shards-and-stakes.md), [roster-file](roster-file.md), [sets-between-two-sets](sets-between-two-sets.md) |
 | Seats change hands no faster than the history does | [pace-of-seats](pace-of-seats.md), [leavers](leavers.md) |
-| Old protocols are frozen for replay, and a new release runs the old program until all switch | [freezing-protocol-4](freezing-protocol-4.md), [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md), [one-rule-for-the-release](one-rule-for-the-release.md) |
+| One release runs at a time, and a node executes a staged program at the handover that names it | [freezing-protocol-6](freezing-protocol-6.md), [one-release-at-a-time](one-release-at-a-time.md), [staged-programs](staged-programs.md), [verdicts-in-the-journal](verdicts-in-the-journal.md) |
+| An election is one handover, and each handover lists its motions | [an-election-is-one-handover](an-election-is-one-handover.md), [an-index-of-motions](an-index-of-motions.md) |
 | One function shares out a block's minute, and no load denies an objector its dispute | [owner-of-the-minute](owner-of-the-minute.md), [objecting-third](objecting-third.md), [sudden-flood](sudden-flood.md), [good-disputes-overtaken](good-disputes-overtaken.md), [rows-that-stay-late](rows-that-stay-late.md), [leaders-in-turns](leaders-in-turns.md) |
 | Each operator's work is counted under the proof | [provable-work](provable-work.md) |
 | A shard's figures are computed when they are asked for | [shard-pages](shard-pages.md) |
 | Followers serve the public, and event ids mean the same on every node | [followers](followers.md), [event-ids](event-ids.md), [http-limits](http-limits.md) |
+| Streams share their reads, and a slow client is told from one that has gone | [streams-that-resume-together](streams-that-resume-together.md), [slow-readers-and-gone-clients](slow-readers-and-gone-clients.md) |
+| JSON gives large numbers as strings | [numbers-beyond-doubles](numbers-beyond-doubles.md) |
 
 ### Testing
 
 | Decision | Entries |
 |---|---|
 | Whole nodes run in a seeded simulation, whose plans can lose a history | [fault-simulation](fault-simulation.md), [drawing-disasters](drawing-disasters.md) |
+| CI builds first, and keeps cores for checks on a real clock | [a-quarter-hour-for-ci](a-quarter-hour-for-ci.md), [one-pairing-for-all-nodes](one-pairing-for-all-nodes.md) |
 | Audits judge verdicts against the truth, and waits count from the submission | [right-answers](right-answers.md), [wait-from-submission](wait-from-submission.md), [a-fifth-liar](a-fifth-liar.md) |
 | The simulator models lines and shared cores, and every gain is confirmed on real processes | [lines-in-the-simulator](lines-in-the-simulator.md), [cold-slices](cold-slices.md), [the-target-on-machines](the-target-on-machines.md) |
 | What 0.6.0's fixes cost, and what its last runs showed | [what-0.6.0-cost](what-0.6.0-cost.md), [last-runs-for-0.6.0](last-runs-for-0.6.0.md) |
@@ -93,3 +110,6 @@ This index lists the decisions that still stand, and then those that were replac
 | Holders notarized, and those who had strayed were counted: [verdicts-of-a-hold](verdicts-of-a-hold.md), [exactly-a-third-strayed](exactly-a-third-strayed.md) | [drafts](drafts.md) |
 | The first consensus engine: [ordering-engine](ordering-engine.md) | [locks](locks.md), [leaders](leaders.md) |
 | Restores were inferred from files, and `trust` could give up history: [lost-records](lost-records.md), [rejoining](rejoining.md), [stopped-quorums](stopped-quorums.md) | [the-hold](the-hold.md), [anchors](anchors.md) |
+| A new release ran the old one as its child: [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md) | [staged-programs](staged-programs.md) |
+| Fetches took turns, and missing data was a rejection: [turns-at-a-store](turns-at-a-store.md) | [parking](parking.md) |
+| An election was made in parts: [elections-in-parts](elections-in-parts.md) | [an-election-is-one-handover](an-election-is-one-handover.md) |

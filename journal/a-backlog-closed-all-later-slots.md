@@ -1,5 +1,7 @@
 # A backlog closed every slot above a shard's highest
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with no fault. A new shard numbered its slots by Unix time, and sent 1,200 blocks newest first. After a
 later pause of ten minutes, every higher slot was refused for good.
 

@@ -1,5 +1,7 @@
 # A backup could not give back lost verdicts
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. All four nodes lost the start of `verdicts` and
 `tree`. One was started on a backup that had it all. It never caught up, and no one was repaired.
 

@@ -1,5 +1,7 @@
 # An open block was judged by a set that no era had
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 **Found by** two testers and a reviewer (models that wrote none of the code).
 
 **How it showed.** Four validators, one of them down, grew to six, and a second founder crashed. Good blocks from before the growth were rejected after five minutes, though a quorum was always up. With liars, [three of a block's eight judges lied](sets-between-two-sets.md), though two of eight and then three of ten did.

@@ -1,5 +1,7 @@
 # No one answered a block of about `overrun`
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a search over simulated scenarios: 900 noisy validators, blocks of 2 s, and a third that backs blocks of 2.9 s. It has not been shown on real processes.
 
 **How it showed.** Two such blocks had no verdict after 165 s.

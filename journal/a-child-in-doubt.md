@@ -1,5 +1,7 @@
 # A mixed upgrade halted beside one moved or wiped node
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** All four restarted on 0.6.0. Three had `--previous`, and one of those was in doubt. Their children waited for intact nodes, the fourth waited for a switch, and no verdict came in 150 s.

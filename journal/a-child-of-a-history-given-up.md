@@ -1,5 +1,7 @@
 # With `--previous`, a history that was given up went on beside a witness
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 2 of 2 runs.
 
 **How it showed.** A network of 0.5.0 was continued and upgraded. Three of four went back to snapshots with the old genesis file, and started with `--previous`. They replaced a verdict beside the fourth.

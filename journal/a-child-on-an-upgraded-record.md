@@ -1,5 +1,7 @@
 # The old release ran on a record that the new one had used
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes.
 
 **How it showed.** A network was upgraded by a restart of all, which leaves no switch. Later a quorum went back to snapshots of 0.6.0. The only witness had lost its folder, and still had `--previous`, so it started the old program.

@@ -1,5 +1,7 @@
 # A copied address kept a running newcomer out
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a test that was expected to fail.
 
 **How it showed.** Two newcomers in a roster gave one address. Only the one with the lower signing key was offered a seat, though the other ran there. A seated operator could do the same with any key, by listing the newcomer's address as its own.

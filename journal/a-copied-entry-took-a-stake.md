@@ -1,5 +1,7 @@
 # A copied roster entry took a validator's stake
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A second entry had a seated validator's public keys, an address that sorted lower, and a withdrawal. The validator lost 900,000,000, and its own deposit was never made. A copy of its retired keys stopped the whole file.

@@ -1,5 +1,7 @@
 # One crashing block starved its shard's good blocks
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four healthy nodes.
 
 **How it showed.** One block of shard 0 panicked the executor, and was rejected. The shard's next block was good, and took 123 s and 160 s while six other shards kept the lanes full. Theirs took at most 12 s.

@@ -1,5 +1,7 @@
 # A dead node's fresh signal
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** the check `switching-0.5.0`, in `a_ready_node_dies_before_the_last_is_ready`. Of four nodes, node 0 signalled, and died 3.6 s later. Node 2 signalled 3.5 s after that.
 Nodes 1 and 2 approved, and the switch passed. Too few came to it, and finality paused for 43 s.
 

@@ -1,5 +1,7 @@
 # A node whose child runs now asks for drafts
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code). [The first entry](drafts-and-the-previous-release.md) fixed it only for 0.4.0 as the child.
 
 **How it showed.** A quorum went back to snapshots of 0.5.0 and started with `--previous`. The witness had only drafts of 0.6.0, which the children cannot read, and a served verdict was replaced.

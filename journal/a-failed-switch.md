@@ -1,5 +1,7 @@
 # Can a failed switch be harmless?
 
+Date: 2027-01-09 · Kind: decision · Crate: cli · Status: replaced
+
 **Found by** a tester and a reviewer (models that wrote none of the code). A switch has its handover 16 to 80 heights after it passes. If a ready node of four died in that time, or its operator went back, the other two took their files over for good, and the log halted.
 
 ## What cannot be done

@@ -1,5 +1,7 @@
 # A node that called itself strayed, on a sound disk
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: replaced
+
 **Found by** the check `fault-seeds`, with seed 425, after changes to the log's timing had moved it. The bug is as old as [the hold](the-hold.md).
 
 A lying leader proposed two batches in the last view of a hold. One honest node notarized the first, and a quorum the second. That node's hold then ended, and it voted to finalize the second, as it may.

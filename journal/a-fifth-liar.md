@@ -1,5 +1,7 @@
 # A test network that had one liar too many
 
+Date: 2027-01-09 · Kind: decision · Crate: checker · Status: stands
+
 **Found by** the check `checker`, on a host with several times more work than cores. It ended with "shard 0 slot 9:
 accepted, though it is invalid". Of its 13 validators, 4 may be faulty.
 

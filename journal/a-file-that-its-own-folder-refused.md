@@ -1,5 +1,7 @@
 # A continuation's own folder refused its file
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** Three of four were wiped, and one bit was flipped in the survivor's journal, just after its snapshot. `genesis --continue --accept-loss`

@@ -1,5 +1,7 @@
 # A fine clock was taken for a coarse one
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** the check `whole-tests`. Once, `hanging_sources_take_few_places…` got a pass where it expected a reading.
 
 **Cause, by inference.** Lanes start only if the CPU clocks move in fine steps, and that was judged by the shortest of eight. But the process's clock also counts its other threads, so while many are busy,

@@ -1,5 +1,7 @@
 # A follower could not pass a gap that included its own last verdict
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A follower was stopped with 3 verdicts, and all validators then lost verdicts 0 to 8. It served no new one afterwards.
 
 **Cause.** Before it passes a gap, a follower checks that the later tree begins with its own verdicts. For that it asked for its last verdict with a proof, though the hash is enough.

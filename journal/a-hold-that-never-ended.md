@@ -1,5 +1,7 @@
 # Holders without a quorum said `holding` for ever
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). All four restarted, and two died in the hold. After 75 s the
 others still said "15 s more", and `genesis --continue` refused, since they would go on by themselves.
 

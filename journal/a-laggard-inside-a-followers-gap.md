@@ -1,5 +1,7 @@
 # A lagging upstream ended a follower that had a gap
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A follower had passed over some verdicts. Another upstream came back with its last verdict inside that gap. The follower exited with 3, and again at each restart.

@@ -1,5 +1,7 @@
 # A founder that has never run halts a cold start with `--previous` (open)
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 2 of 2 runs.
 
 **How it showed.** A network of 0.5.0 had run on three of four founders. After a power cut, two of them and the fourth started with `--previous`. No verdict came in 110 s.

@@ -1,5 +1,7 @@
 # A late withdrawal dropped the roster's motion
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). An operator's motion had just passed. `propose --withdraw` said that it had withdrawn it, and the stake fell anyway.
 
 **Cause.** Rosters got a place of their own for motions in this release, and a withdrawal took whichever of the seat's motions was open.

@@ -1,5 +1,7 @@
 # A waiting node never asked the old leader
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** the [seeded rolling upgrades](rolling-upgrades.md), in seeds 12, 16 and 26 of the first 28. It came with [the one rule](one-rule-for-the-release.md).
 
 **How it showed.** A quorum was up and shared no release, and one node's status gave no advice for 120 s. Had that node's `--previous` been needed, the log would have halted.

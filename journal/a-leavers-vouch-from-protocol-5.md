@@ -1,5 +1,7 @@
 # A lying backer whose seat 0.5.0 handed over keeps its stake
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), as a lead: on real nodes the liar went unslashed in 4 of 5 upgrades, and in 2 of 5 runs on 0.5.0 alone.
 
 **Cause.** Protocol 5's handover drops a leaver's vote and keeps its report. `bad_backers` names only those whose vote is a vouch, so the block is refused with no dispute.

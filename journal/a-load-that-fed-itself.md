@@ -1,5 +1,7 @@
 # A load that fed itself
 
+Date: 2027-01-08 · Kind: bug · Crate: testnet · Status: stands
+
 The check `resizing` broke P5 once on a crowded host: 247 blocks were late. Its load sends four invalid blocks a second in an era's last eight heights, so that disputes span the handover.
 A vacating missed its height, and rightly waited for the next. But the load went on taking the era to be ending, and sent 296 such blocks where a usual run has about 60. Those kept the vacating's obstacle in place.
 

@@ -1,5 +1,7 @@
 # A fetch that hangs under a lock still costs good blocks
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: undone
+
 **Found by** a check that [was restored](restoring-the-third-reviews-checks.md), in log time with the real ledger, planner and stock. It was not tried on real nodes.
 
 **How it showed.** A store serves fetches side by side in 5 s, but none while one block's fetch hangs. Twenty shards send 400 blocks in two minutes.

@@ -1,5 +1,7 @@
 # The advice to reset hid the way back
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 2 of 2 runs.
 
 **How it showed.** The source's `init` passed while two of four were down. They returned, and the old history served two more verdicts. `init` then told the other three to reset, and one of those verdicts was replaced.

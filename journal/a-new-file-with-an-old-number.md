@@ -1,5 +1,7 @@
 # Root's `reset` kept a file that had taken an old file's number
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** the check `as-root`, which had passed in every earlier run.
 
 **How it showed.** After root ran `reset` on a service user's files, the record's stamp belonged to root.

@@ -1,5 +1,7 @@
 # A newcomer reads the manual
 
+Date: 2027-01-08 · Kind: review · Crate: docs · Status: stands
+
 ## The problem
 
 The manual had 47,600 words in 32 pages. Earlier cuts had squeezed its sentences, so that only their authors could follow them.

@@ -1,5 +1,7 @@
 # A node dropped the proof that had ended its wait for a release
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes.
 
 **How it showed.** All went back to snapshots of 0.4.0, and started with `--previous`. While they listened, a client gave each its proof once, and got `news: true`. They took their files because of it, and replaced its verdict after the hold, in 2 of 5 runs.

@@ -1,5 +1,7 @@
 # A refused proposal wasted a view's timeout
 
+Date: 2027-01-09 · Kind: bug · Crate: link · Status: stands
+
 **Found by** fault seed 40021034, whose verdict took 94 s. A reviewer traced it, and [its story](stories-of-two-seeds.md) is a test.
 
 **Cause.** Before a block is rejected for want of reports, voters ask the missing validators (D4). A voter that found an answer kept it to itself

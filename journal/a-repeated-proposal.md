@@ -1,5 +1,7 @@
 # A repeated `propose` failed, or opened a second motion
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code) for each of two cases.
 
 - `propose --rule … --stake …` exited 2 once it had passed, if that stake had ever changed before. The search for an earlier success compared the

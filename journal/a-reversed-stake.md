@@ -1,5 +1,7 @@
 # `propose` took a reversed change of stake for done
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** `--producer 0=p.pub --stake 1=+7` passed, and then `--stake 1=-7`. The first command, given again, exited 0 and proposed nothing.

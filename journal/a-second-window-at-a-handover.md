@@ -1,5 +1,7 @@
 # A handover gave silent liars a second window
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** the check `fault-seeds`, after open blocks began to go [to the new set](a-blocks-judges.md). Seeds 510, 747 and 50000008 took 62, 77 and 70 s.
 
 **Cause.** A handover that seats a newcomer gave every open dispute a whole new window, since the newcomer may be needed for its quorum. But a dispute that has

@@ -1,5 +1,7 @@
 # One slow clock in a bare quorum stretched heights 25-fold
 
+Date: 2027-01-09 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with one clock 8% slow, as it can be while chrony slews.
 
 **Cause.** A voter lets log time gain 5% on its own clock, and waits out the rest. If the quorum needs it, the leader counts that wait into the next

@@ -1,5 +1,7 @@
 # Liars use the rule that spares the lured to get good blocks rejected
 
+Date: 2027-01-08 · Kind: bug · Crate: planner · Status: undone
+
 **Found by** a tester (a model that wrote none of the code), on seven real nodes with modelled processors. **It is open:** the fix was undone.
 
 **How it showed.** Four honest lanes read 700 ms and one 300 ms. One liar approved at 145 ms, and another only hinted that. The block was rejected as `unavailable`, in 3 of 16 tries. No dispute opened, so no liar paid.

@@ -1,5 +1,7 @@
 # A standing deposit was called undone
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), who tried [the fix for older motions](a-withdrawn-motion-in-force.md#older-motions).
 
 **How it showed.** Under 0.5.0 a deposit of 500,000 and a new `window` took force. A later motion withdrew 1 and set `floor`. After the upgrade `pending ID` and `approve ID` called both undone, and exited 1. An operator might then pay twice.

@@ -1,5 +1,7 @@
 # A steady claim to be faster was never flagged
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** Validators scaled their time, ratio and probe by 0.2 from their first hello, and none became a suspect.

@@ -1,5 +1,7 @@
 # An upgrade closed a browser's stream for good
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in Chromium, while four validators were restarted on 0.6.0.
 
 **Cause.** A node that waits for its release or its seat has a small router of its own. That lacked the CORS headers, and the rule that turns a 503 into an empty stream. An `EventSource` gives up on a 503.

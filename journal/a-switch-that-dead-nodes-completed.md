@@ -1,5 +1,7 @@
 # A switch that dead nodes completed
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes. Seven of ten nodes were ready, two of them died, and the eighth became ready.
 The switch passed, six nodes ran the new release and two the old, and no verdict came with eight of ten up. From 0.4.0, a leaver's signal did the same with no fault at all.
 

@@ -1,5 +1,7 @@
 # Witnesses with only a draft let the rest go on
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** the grid of `mishaps.rs`, and left open in [laggards-beside-a-third](laggards-beside-a-third.md). Of six, two
 witnesses leave in a hold. The other four make more final, and go back to snapshots. The witnesses' draft exposes its two
 other signers. The remaining two are a quorum with the witnesses, and replace the verdicts.

@@ -1,5 +1,7 @@
 # `pending --wait` and `move` stayed in step with a proxy
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with nginx before two validators, of which one was cut off.
 
 **How it showed.** The change was in force after 26 s, and the command ran into its timeout.

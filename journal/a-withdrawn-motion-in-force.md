@@ -1,5 +1,7 @@
 # A withdrawn motion was called "in force"
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A shard was retired and opened again, and a second motion to retire it was withdrawn. `pending ID --wait`
 and `approve` said that it was in force, and exited 0.
 

@@ -1,5 +1,7 @@
 # A node that waited for a release showed no lock
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Three of four went back to snapshots of 0.5.0. The fourth ran 0.6.0 without `--previous`, and waited. The

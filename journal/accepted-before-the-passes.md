@@ -1,5 +1,7 @@
 # A block that most could not fetch was accepted
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), who tried [the fix for a stuck lane](stuck-lane-among-four.md).
 
 **How it showed.** Of ten real processes, three liars and one honest validator got a block's data. It was accepted at 28 s. With one liar fewer it was `unavailable` at 30 s.

@@ -1,5 +1,7 @@
 # Adding and vacating seats
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 **The problem.** A network could never gain a validator, or drop a seat whose operator had vanished. One number, `rules.validators`, served as both the head count and the range of ids.
 The rules that came of this are G6, G8, G11 and G12 in [the docs](../docs/changes.md#the-rules-of-motions).
 

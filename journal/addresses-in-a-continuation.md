@@ -1,5 +1,7 @@
 # Addresses that were mended in the genesis file had no effect
 
+Date: 2027-01-09 · Kind: bug · Crate: protocol · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Two of four had moved, and all went back to older backups. The runbook's edit of the genesis file did nothing, and no quorum formed.
 
 **Cause.** A seat forgets its addresses when it changes hands, the file's too. And a checkpoint of the handovers' index holds those of the file as it once was. A seat that was added has no entry to edit at all.

@@ -1,5 +1,7 @@
 # Costs that grew with a network's age
 
+Date: 2027-01-06 · Kind: decision · Crate: store · Status: stands
+
 ## The problem
 
 Release 0.2.0 fetched every verdict before it voted, read every handover four times at each start, and kept all of them and every

@@ -1,5 +1,7 @@
 # One BLS aggregate for a dispute's alike reports
 
+Date: 2027-01-06 · Kind: decision · Crate: protocol · Status: stands
+
 ## The problem
 
 Every validator checks each of a dispute's 600 to 900 Ed25519 signatures: 6 to 13 ms, against 1.4 ms for one aggregate.

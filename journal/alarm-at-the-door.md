@@ -1,5 +1,7 @@
 # Blocks got 503s, and no alarm said so
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** [the second review](second-review-of-changed-checks.md), by a model that wrote none of the code. With the lanes full, blocks were turned away and only `status` said so. The alarm waited until a shard had filled its eight places, which a shut door prevents, or a block was 55 s old.
 
 **Cause.** Alarms are the ledger's, and the ledger sees only what is logged. Whether the lanes are full is the planner's forecast, which is not hashed.

@@ -1,5 +1,7 @@
 # One alert misfired, and one was missing
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0, with a real Prometheus. A withdrawal by motion
 fired `LatticeSlashed`. A node that could not fetch its old verdicts answered 503 with no alert.
 

@@ -1,5 +1,7 @@
 # `approve` exited 2 if its motion ended while the approval was under way
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), behind a proxy that answered 502 for a while.
 
 **Cause.** The command sorted motions into pending and gone before it sent, and took any later refusal for bad input. `send` had its own copy of the mistake.

@@ -1,5 +1,7 @@
 # A continuation's own node took the new history for a fork
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), and [left open](a-file-that-its-own-folder-refused.md).
 
 **Cause.** The folder's journal had lost verdicts that its archive still had. The anchor gave them up, and nothing could cut the archive back.

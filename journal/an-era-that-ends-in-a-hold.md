@@ -1,5 +1,7 @@
 # An era that ends in a hold
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **The problem.** If the power goes after an era's last batch is notarized and before it is final, nothing can be logged until [the hold](the-hold.md) ends.
 A minute's backlog then has under half of its minute. The window is about a round trip and two syncs, once in each era.
 

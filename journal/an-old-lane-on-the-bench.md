@@ -1,5 +1,7 @@
 # An honest lane of 0.4.0 could be benched by the upgrade
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code).
 
 **How it showed.** In a test. A lane's plain timeout was open at the upgrade. The block came out short, and its opener was benched for an hour without a slash, so it could back no block.

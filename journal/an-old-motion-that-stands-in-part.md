@@ -1,5 +1,7 @@
 # A withdrawn motion was in force by a part of an identical one
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** reading, as the cost of [an earlier fix](a-standing-deposit-called-undone.md).
 
 **How it showed.** A deposit of 500 was withdrawn, proposed again and made. Eight small withdrawals by the same proposer followed. `pending ID` then called the withdrawn motion "in force", and exited 0.

@@ -1,5 +1,7 @@
 # An outage during a backlog's first fetch got the whole backlog rejected
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes. It is older than [the fix for absent nodes](time-that-a-node-missed.md), whose tests had no shared line.
 
 **How it showed.** Ten good blocks came on a line that needs 10 s for each, and the validators could not reach each other for 10 s. Nine were rejected at 48 to 62 s. A node that was paused alone passed on as many, and was outvoted.

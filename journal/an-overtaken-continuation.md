@@ -1,5 +1,7 @@
 # The runbook emptied every node if the folder had gone on
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Missing nodes returned after `genesis --continue`, and every folder got later heights. `init` then told each operator to reset. No ledger at the anchor

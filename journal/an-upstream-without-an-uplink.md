@@ -1,5 +1,7 @@
 # One upstream without an uplink made a follower answer 503
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). One of two upstreams lost 97% of its outgoing datagrams. Of 90 reads of a missing verdict, 35 got 503, while the other upstream gave 404 at once.
 
 **Cause.** That validator still heard its peers, so it stayed `current`. It could not ask a quorum, and said so after 5 s. The follower gave up only on a silent upstream, and its client's 5 s were then over.

@@ -1,5 +1,7 @@
 # An anchor that ends in a draft exposed no one
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 2 of 2 runs. It was trying [rule A6](snapshots-from-before-a-continuation.md).
 
 **How it showed.** A network is continued from a witness whose newest verdict is only in a draft. Three of four machines then go back to snapshots from before that draft,

@@ -1,5 +1,7 @@
 # What an anchor says about a fork
 
+Date: 2027-01-08 · Kind: decision · Crate: protocol · Status: stands
+
 **Problem.** An anchor made every later certificate of the old id invalid. After a real fork the other side also has certificates from *before* the anchor's view, and those still verified, so one file proved two verdicts.
 And a node with that side's handovers was refused only if they reached the anchor's era. Otherwise it waited for ever.
 

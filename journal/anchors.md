@@ -1,5 +1,7 @@
 # Giving up history makes a new id
 
+Date: 2027-01-08 · Kind: decision · Crate: protocol · Status: stands
+
 **Problem.** After `trust --accept-loss`, the lost history and the new one had one id, and both had valid certificates. Release 0.4.0 made the log *jump* by 2 × 10^8 views to outrank the
 lost one. Testers then found a halt for each way round that: a second `trust` of the same backups, a jump by a liar, backups that end in an era's last batch, a wiped node that meets a
 lost handover, and a record that certifies a lost height. And a client accepted both verdicts of one block.

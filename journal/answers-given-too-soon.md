@@ -1,5 +1,7 @@
 # An answer given too soon hid a rollback, and the log forked
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** the fault simulation's check for forks, in seed 10000000, once other fixes had moved its trace. The rule that it broke was new: see [rejoining](rejoining.md).
 
 **How it showed.** Three of four came back on old disks, beside a laggard. Two of them found that out within 80 ms, and yet the laggard and the third went on, and replaced final heights.

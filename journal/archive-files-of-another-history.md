@@ -1,5 +1,7 @@
 # Archive files of a history that was given up
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** After a continuation, a stopped node got single files back from a backup of the history that was given up. With the old `index.redb`, three

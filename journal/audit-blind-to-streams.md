@@ -1,5 +1,7 @@
 # The audit missed what a stream dropped
 
+Date: 2027-01-07 · Kind: bug · Crate: checker · Status: stands
+
 Found by a tester (a model that wrote none of the code). Through proxies that dropped every alarm without a block and emptied the penalties
 of each streamed verdict, the Python audit exited 0.
 

@@ -1,5 +1,7 @@
 # What the audit reads, and what it excuses
 
+Date: 2027-01-05 · Kind: decision · Crate: testnet · Status: stands
+
 Figures are from one machine with 32 virtual cores, at CPU share 0.01, with the plain rules.
 
 ## Comparing 900 nodes

@@ -1,5 +1,7 @@
 # Lying backers who were not drawn went free
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: undone
+
 **Found by** runs of `large-peak`, which left 1 of 53 bad blocks unpunished, and of `large-cartel`, where 11 of 1,650 had three plain vouches and no dispute. Neither run was traced.
 
 **Cause.** Plain vouches backed a bad block only at the front of its order, or once a quorum had voted. A block that is logged anew gets another order, and honest votes can break a doubted shard's margin.

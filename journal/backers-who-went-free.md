@@ -1,5 +1,7 @@
 # Lying backers who went free
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 On real processes some bad blocks were rejected without a dispute: 2 of 51 and 1 of 153 in `peak-failure`, 5 of 50 in `cheap-storm`, and 2 of 53 in `large-peak`.

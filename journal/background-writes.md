@@ -1,5 +1,7 @@
 # Archive writes off the voting loop
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 ## Problem
 
 A write to the archive is four syncs in a row, or six if its index must grow. Every node made them on the loop that votes, after the same snapshot, before it restarted its journal.

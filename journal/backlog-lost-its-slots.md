@@ -1,5 +1,7 @@
 # Blocks that were told `busy` lost their slots, again
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes of `9accc8ae` with no fault. Of 14,000 blocks in even slots of one shard,
 4,178 to 5,749 were told `busy`, and then refused for good.
 

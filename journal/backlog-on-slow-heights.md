@@ -1,5 +1,7 @@
 # A minute's backlog on heights of 2 s
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a sweep of `outage-backlog`, which took 67 to 75 s after the heal. [The arithmetic](late-after-the-door.md#a-minutes-backlog-on-heights-of-2-s) left a perfect planner one second.
 
 **First cause: lists aged in heights.** Until a skip list names the dead, a block takes 70 runs in place of 41. What makes a list safe is that 20 terms follow it, and 80 heights only stood for that.

@@ -1,5 +1,7 @@
 # Backlogs, censors who pass, and floods of objections
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 Figures are simulated at 900 validators unless stated. A pair is the median and the worst seed, in seconds.
 
 ## A minute's backlog

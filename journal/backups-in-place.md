@@ -1,5 +1,7 @@
 # An earlier release's backup passed for the original
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 6 times of 6 on real processes.
 
 **How it showed.** Two of four were restored from a backup of 0.1.0 or 0.2.0 with `cp -r backup/. folder/`, and upgraded beside a laggard. They replaced a verdict. So did a copy of 0.1.0's journal that took over 0.5 s.

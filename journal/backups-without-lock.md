@@ -1,5 +1,7 @@
 # A restore that left `lock` alone passed for the original
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 4 times of 4 on real processes.
 
 **How it showed.** Three of four were restored from backups of 0.2.0 or 0.1.0 with `rsync -r --inplace`, and upgraded while the fourth was down. They denied a final verdict, and signed a rival.

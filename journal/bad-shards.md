@@ -1,5 +1,7 @@
 # Shards that send bad blocks, and a door for slow heights
 
+Date: 2027-01-07 · Kind: decision · Crate: ledger · Status: stands
+
 A reviewer's simulated attacks made good blocks late while everything stayed right. All runs are of the `cartel` example at 900 validators with a silent third, on one seed.
 *Late* counts the good blocks of honest shards that waited over 60 s.
 

@@ -1,5 +1,7 @@
 # Readings that agreed got no band
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** fault seed 10000119, whose longest wait was 64 s.
 
 **How it showed.** Of six validators, two were silent, one objected falsely, and three read 211,966, 299,883 and

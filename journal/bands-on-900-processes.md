@@ -1,5 +1,7 @@
 # Protocol 5 on 900 processes
 
+Date: 2027-01-08 · Kind: measurement · Crate: testnet · Status: stands
+
 The simulator had once missed a doubling of the wait, so protocol 5 was confirmed on real processes:
 `lattice run realistic --duration 120s --cpu-share 0.01`, on a fresh 32-core host, alternating with 0.4.0, on seeds that nothing was tuned on.
 P1 to P7 held in all twelve runs. Each had 800 blocks and ten disputes. Waits are p99s in seconds.

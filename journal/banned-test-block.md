@@ -1,5 +1,7 @@
 # Two deaths of the worker banned the test block
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** With runs of 1 GiB each and 24 blocks at once, or with workers killed at random, a node came to pass on good blocks until it was

@@ -1,5 +1,7 @@
 # A motion without premises cannot change the rules
 
+Date: 2027-01-08 · Kind: bug · Crate: ledger · Status: stands
+
 **The problem.** A change of the rules names all of them. Release 0.4.0's `propose` copies the rest from the rules that it last read, and signs nothing about that.
 If other rules pass before its motion is logged, it puts the old ones back. [Proposals](premises-of-motions.md) mended this for new commands, and left bare motions as they were.
 `a_motion_without_premises_undoes_no_rules_that_passed_while_it_was_under_way` failed on that code.

@@ -1,5 +1,7 @@
 # One pass in a bare quorum cost a good block
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** two testers (models that wrote none of the code), on four real nodes with one down, and by the `cartel` example at 900 validators.
 
 | How it showed | Verdict |

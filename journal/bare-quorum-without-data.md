@@ -1,5 +1,7 @@
 # A bare quorum in which one lacks the data
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 Found by a tester (a model that wrote none of the code). Of four nodes, one was down and one lacked the data. 12 of 12 valid blocks had
 no verdict, six of them after 330 s.
 

@@ -1,5 +1,7 @@
 # `genesis --continue` took a bare status for an empty folder
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A newcomer in `--ask` made the command refuse after 70 s, for two false reasons. A validator that waited for a release showed height 0, so `--accept-loss` went past the only copy of three verdicts.

@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-05 · Kind: measurement · Crate: testnet · Status: stands
+
 The baseline is commit `5d9a47cd746e2627b2a5085f0f8dacc2817b367c`. It has the origin's plain rules:
 re-execution runs to `check_limit`, the oldest dispute goes first, and ratios follow the simple moving average
 from a measurement at start-up.

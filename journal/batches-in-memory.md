@@ -1,5 +1,7 @@
 # Batches piled up in memory while none was final
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a reviewer (a model), by argument.
 
 **How it showed.** Fewer than `q` honest validators are up, and a liar makes up the quorum that notarizes but never votes to finalize. Every height was then held until one was final. Liars and the missing together are over `f` there, so no verdict is owed, but a node should outlast it. At 900 validators and the usual load, about 35 entries of 120 bytes for each of 6.7 blocks a second come to about 100 MB an hour. A lying leader's full batches of 496 KiB fill memory much faster.

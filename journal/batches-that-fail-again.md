@@ -1,5 +1,7 @@
 # A failed term must not make a batch that fails again
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 When a term failed for a slow proposal, entries piled up, and the next leader proposed more. With 150 real processes and 57 blocks a second on 4 Mbit/s uplinks with 2 s queues, the log made no height at all in 30 s.

@@ -1,5 +1,7 @@
 # Under old rules a full bench let liars object again
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with `backers` = `q`.
 
 **How it showed.** The same two liars got good blocks rejected without end.

@@ -1,5 +1,7 @@
 # `explain` guessed at protocol 5's benchings
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), as [what an earlier fix left open](benchings-without-a-quorum.md).
 
 **Cause.** Protocol 5 benched by a block's class, which its verdicts do not keep. Where no lane's report showed the class, `explain` and the block's page gave a guess as a fact.

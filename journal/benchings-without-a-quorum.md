@@ -1,5 +1,7 @@
 # `explain` omitted a benching
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Of eleven validators, four found a backed block invalid and four lacked its data. The dispute ended `unavailable` and benched the backers, and `explain` said nothing of that.
 
 **Cause.** V2 goes by the block's class and votes. A verdict keeps neither, and the retelling guessed them from its reports.

@@ -1,5 +1,7 @@
 # `wasm-follow` went on with books that it could not correct
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 Found by a tester (a model that wrote none of the code). A seat was slashed and given away under 0.3.0. After the upgrade the new operator
 stayed charged with the leaver's 100,000,000, and `owed_by_key` lacked every earlier slash.
 

@@ -1,5 +1,7 @@
 # `wasm-follow` kept wrong books
 
+Date: 2027-01-07 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** two testers (models that wrote none of the code): two bugs on real nodes, and one by reading.
 
 | How it showed | Cause | Fix | Test |

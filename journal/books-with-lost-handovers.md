@@ -1,5 +1,7 @@
 # The wasm follower could not start after a network gave up a handover
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A network was continued from backups with every verdict but not the last handover. `wasm-follow` exited with "the books are not of this genesis file", even with new books.

@@ -1,5 +1,7 @@
 # What a node's CPU goes into, and how far it can fall
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 ## The problem
 
 `realistic` on 900 processes took 20.2 protocol cores of 32, and its p99s were 11.7 and 5.5 s where the simulator gave 6.4 and 2.9. The goals were 10 cores, which is 11.1 ms a second for each node, and 7 and 3.5 s.

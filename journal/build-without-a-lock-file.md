@@ -1,5 +1,7 @@
 # A chain's own project did not build
 
+Date: 2027-01-09 · Kind: bug · Crate: ci · Status: stands
+
 **Found by** building `examples/wasm_chain` as the manual says, without the project's `Cargo.lock`. `commonware-utils` failed with five errors in a derive macro.
 
 **Cause.** We pin four Commonware crates exactly, but they accept any later release of their six siblings, and a later `commonware-codec-macros` writes code

@@ -1,5 +1,7 @@
 # Ratios that survive upgrades and a lying third
 
+Date: 2027-01-05 · Kind: decision · Crate: execution · Status: stands
+
 All figures are from the simulator with 900 validators. `docs/calibration.md` defines the columns.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Calls are answered at their source
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 **The problem.** Handovers went only to addresses from the log, for fear of reflection ([missed-moves.md](missed-moves.md)). A node that had missed a move therefore could not be answered by the mover, which pushed handovers blindly instead.
 Two known issues showed the limits: a mover 200 eras ahead, or 300 forgeries beside each push, did not get through while restored nodes listened. Leavers and newcomers each had another exception, as *guests*.
 

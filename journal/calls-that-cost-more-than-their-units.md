@@ -1,5 +1,7 @@
 # Calls of a millisecond made a good block endless
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the check `chain-faults`, on a host that was starved of CPU. It rejected a good block in the case `fuel other-threads-panic`.
 
 **How it showed.** On two cores beside ten busy loops it failed in 2 of 2 runs, with and without backtraces. The first node made 4,256 and 5,898 calls of `fuel`, and passed on nothing.

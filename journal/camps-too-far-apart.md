@@ -1,5 +1,7 @@
 # A block that all find short is rejected if its camps lie too far apart
 
+Date: 2027-01-08 · Kind: bug · Crate: planner · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real nodes with modelled processors. No one lied. **It is open.**
 
 **How it showed.** Of six validators two were down, and the rest read 600, 600, 150 and 150 ms. All refused after 20 s, in 8 of 8 blocks.

@@ -1,5 +1,7 @@
 # Voters ask the missing before a block is rejected
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 ## The problem
 
 On heights of 4 s, censors could get a good block rejected. They object to it, lead every term of its window, and leave out the honest reports.

@@ -1,5 +1,7 @@
 # Catching up at the pace of the link
 
+Date: 2027-01-06 · Kind: decision · Crate: node · Status: stands
+
 ## The problem
 
 At 512 kbit/s an empty node was sent 52 MiB for a history of 637 KiB, and never got ready. Answers were bursts of 128 KiB

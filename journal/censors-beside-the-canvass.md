@@ -1,5 +1,7 @@
 # Censors had three ways past the canvass
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a model of censoring leaders, written for a reviewer's lead that they can still get a good block rejected.
 
 **How it showed.** Among 4 to 12 validators, `f` lie and lead. They log any of the honest answers and their own lies, at any pace, and are replaced for one height when D4 would refuse their batch. Every voter finds every answer. Of 20,000 good blocks, 6,214 were rejected.

@@ -1,5 +1,7 @@
 # Censors who won every term of a minute
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** `those_who_log_nothing_get_no_good_block_rejected`, whose seed 0 began to fail after changes of timing.
 
 Two censors of seven led six terms in a row, of 12 s each, on round trips of 2 s. We suspected that an incumbent

@@ -1,5 +1,7 @@
 # Change commands that can be repeated
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester and a reviewer (models that wrote none of the code). `approve`, `send` and `propose` exited 2 both when the motion was in force and when it had been dropped.
 `approve A B` skipped B once A was in force, and `pending --wait` missed a motion that was dropped before it began.
 

@@ -1,5 +1,7 @@
 # Changing shards and stakes
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 **The problem.** A trial launch on 0.4.0 could not add a shard, retire one, top up a stake or refund it. The chain would have kept a second ledger of stakes that disagreed with this one.
 
 ## The encodings

@@ -1,5 +1,7 @@
 # `peak-failure` and `chaos` on 900 processes
 
+Date: 2027-01-08 · Kind: measurement · Crate: testnet · Status: stands
+
 These ran on `2777e690` with `--cpu-share 0.01`, on an otherwise idle AMD EPYC of 32 cores without IFMA. Waits are p99s in seconds, disputed / undisputed, from one run each.
 
 | Scenario, seed | Waits | Bad blocks punished | Promises | The machine waited for its host |

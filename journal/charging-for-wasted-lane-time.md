@@ -1,5 +1,7 @@
 # Slow errors and slow starts starved other shards
 
+Date: 2027-01-09 · Kind: decision · Crate: planner · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes. Each figure is of one run.
 
 | How it showed | Before | After |

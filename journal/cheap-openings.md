@@ -1,5 +1,7 @@
 # A cheap opening made honest workers hang, and a lying backer went free
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179` with the unchanged WebAssembly example.
 
 **How it showed.** A liar vouched for an endless program that began with a loop over a long body which it always skipped. wasmi charges for that body, so those units cost next to nothing.

@@ -1,5 +1,7 @@
 # Checking an executor before a launch
 
+Date: 2027-01-08 · Kind: decision · Crate: execution · Status: stands
+
 ## The problem
 
 An executor that broke its contract showed it only on a running network. A virtual machine behind a socket once had blocks of 8 s signed as 5 ms,

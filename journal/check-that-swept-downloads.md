@@ -1,5 +1,7 @@
 # `check-executor` deleted a running node's downloads
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading the wasm example.
 
 **Cause.** Its `held` removed every unfinished download, and the check calls `held` in the node's folder.

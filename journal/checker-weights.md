@@ -1,5 +1,7 @@
 # What a silent checker weighs
 
+Date: 2027-01-05 · Kind: bug · Crate: testnet · Status: replaced
+
 Leaving the absent out of draws raises a third's share of the pool to as much as a half. A margin of 30
 with equal weights then fails about 4% of the time, so silence must weigh more as the pool shrinks.
 

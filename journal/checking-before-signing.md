@@ -1,5 +1,7 @@
 # Checking before signing
 
+Date: 2027-01-06 · Kind: decision · Crate: execution · Status: replaced
+
 ## The problem
 
 `8a24b84` slashed honest validators in four ways. In `modest-upgrade` a new machine's probe bias can cancel its step in

@@ -1,5 +1,7 @@
 # Checks that had been loosened after they failed
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer listed them. The [pages' tests](counted-report-told-late.md) and [two seeds](stories-of-two-seeds.md) have their own entries.
 
 | Check | Now | Result |

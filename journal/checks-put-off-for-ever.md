@@ -1,5 +1,7 @@
 # A busy lane never objected to an endless block
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** Four nodes had all the good blocks that the door would admit. A liar vouched for an endless block. It stayed undisputed while 706 good blocks were accepted, ended as `unchecked` after 301 s, and the liar kept its stake.

@@ -1,5 +1,7 @@
 # A worker's children outlived its node, and a full pipe hung a worker
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code). The pipe and the case of `SIGKILL` were [known](leads-on-workers.md).
 
 **How it showed.** A node got `SIGTERM` while its lane was busy, and a process that the executor had started lived on. An executor that printed to a full pipe got good blocks rejected.

@@ -1,5 +1,7 @@
 # A third that claims lanes which it lacks
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Open.** The liars draw bookings until they are late with three answers at once. Verdicts keep their minute, but `known_issue_a_third_that_claims_lanes…` also asks that the median dispute take at most a quarter longer, and the longest 7 s.
 
 | Tried on its nine seeds | Seeds that miss those limits | Longest dispute, where the truth gives 11 s |

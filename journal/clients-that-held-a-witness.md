@@ -1,5 +1,7 @@
 # Clients could hold what a witness needs
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Three addresses without keys each kept one unfinished `POST /v1/proofs` open at each validator. A follower's proof never got in, and a restored quorum replaced a verdict, in 3 of 3 runs. Without a rollback, a search took 14.5 s. A reviewer had noted that 25 addresses can hold all connections.
 
 **Cause.** Searches, proofs and bulk reads ran under `block_on` on their one reader, on the assumption that they wait only for the disk. But a handler reads its own body, and `GET /v1/reports` waits for a height.

@@ -1,5 +1,7 @@
 # Proposals travel in coded pieces
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 A leader sent √n whole copies of each batch, and so did each of its relays. On 100 Mbit/s uplinks with 20 ms queues, 150 real processes gave 8 of the 57 verdicts a second that were offered.

@@ -1,5 +1,7 @@
 # Test machines that woke on cold caches
 
+Date: 2027-01-08 · Kind: decision · Crate: testnet · Status: stands
+
 ## The problem
 
 [The first run of the target on many machines](the-target-on-machines.md) showed two faults on the `memory` workload. At `--cpu-share 0.001`, estimates were 1.5 times the truth and

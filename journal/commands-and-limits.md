@@ -1,5 +1,7 @@
 # Commands that gave up, and limits that were not as documented
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** testers (models that wrote none of the code).
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Commands that destroyed files which were not their own
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** testers (models that wrote none of the code), and the last three rows by going through every path that a command takes.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Among few, liars alone were company
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a model's review of the lane, and shown by two expected-to-fail tests. The overlong block was found by the `cartel` simulation, once in 17,600 among seven.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A congested link hid a quick detour
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `86d7852`.
 
 **How it showed.** Ten validators had 10 ms links to one of them, and links of 5 s otherwise. The log made 27 heights in 100 s, and 10 of 25 blocks missed their minute. With those links cut it made 241. Links that lost 90% did the like.

@@ -1,5 +1,7 @@
 # `genesis --continue` gave up networks that were alive
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** testers (models that wrote none of the code), in 0.5.0. The command exited 0 without `--accept-loss`:
 
 - on a network that was running, or only in its hold. The runbook then emptied every node.

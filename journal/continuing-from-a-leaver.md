@@ -1,5 +1,7 @@
 # A leaver's folder passed for the newest
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A seat changed hands, and three more verdicts were served. Three validators lost their folders, and the fourth was down. The three

@@ -1,5 +1,7 @@
 # Copied keys, and keys chosen before an upgrade
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 Two faults had only been argued, in [seats](seats.md) and [ground keys](ground-keys.md). Their tests are in `crates/ledger/tests/ledger/new_keys.rs`. A full fix of each needs a new protocol.
 Protocol 4 has since mended the second, by the upgrade that ends the era. For the first, see [copied keys](copied-keys.md).
 

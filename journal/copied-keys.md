@@ -1,5 +1,7 @@
 # No one spoils a key by copying it
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **The problem.** No key may serve twice, and a leader sees a motion before it is logged. It could log the same keys in a motion of its own, and the true one was refused.
 `rotate` made fresh keys and tried again, but `propose --keys` and `--seat` needed a new key file from someone else. A test among the known issues showed it.
 

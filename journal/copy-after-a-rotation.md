@@ -1,5 +1,7 @@
 # The checker blamed a replaced key for a report that it had signed in time
 
+Date: 2027-01-08 · Kind: bug · Crate: checker · Status: stands
+
 **Found by** the check `checker`, which failed once on `replaced-key`.
 
 **Cause.** A report was counted 0.2 s before a handover replaced its key. The recorder sent the same bytes again 0.5 s after that handover, and rightly got `repeat`.

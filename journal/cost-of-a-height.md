@@ -1,5 +1,7 @@
 # What a height costs
 
+Date: 2027-01-06 · Kind: measurement · Crate: ordering · Status: stands
+
 ## Problem
 
 900 processes used 15.9 protocol cores on `mixed`, against a limit of 12, and a faster pace would shorten every wait.

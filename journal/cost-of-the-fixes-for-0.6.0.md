@@ -1,5 +1,7 @@
 # What the fixes cost on the main job
 
+Date: 2027-01-09 · Kind: measurement · Crate: testnet · Status: stands
+
 `lattice run realistic --duration 120s --seed 9101 --cpu-share 0.01`, 900 processes on an idle 32-core host, in three alternating pairs. All promises held, and each
 run punished 8 of 8 bad blocks.
 

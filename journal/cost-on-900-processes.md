@@ -1,5 +1,7 @@
 # What the fixes of 0.4.0 cost on 900 real processes
 
+Date: 2027-01-07 · Kind: measurement · Crate: testnet · Status: stands
+
 The simulator showed no cost at 900 validators. These runs ask the same of real processes. `35b2179` (0.3.0) and `86d7852` alternated three times, old first, on a fresh virtual AMD EPYC with 32 vCPUs that ran nothing else.
 
 ```sh

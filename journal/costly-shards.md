@@ -1,5 +1,7 @@
 # Costly shards made other shards late
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a reviewer's simulated attack: 20 producers keep their data from 300 honest validators, and a third is silent. Honest shards' blocks waited up to 70 s.
 
 **Cause.** Every block moved its shard's clock by 5 s, whatever it cost. A shard was set back only from its third bad block on, and a withheld block counted only after 140 runs.

@@ -1,5 +1,7 @@
 # A report that counted was told `late`
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** restoring the pages' tests, which had been loosened to ignore the receipts of three votes. Nine of 15 then failed.
 
 **Cause.** Leaders hold back the vote that would refuse a young block, for 4 s and six heights (W8). That outlasts a request, so the client gets

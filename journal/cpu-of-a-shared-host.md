@@ -1,5 +1,7 @@
 # Where a shared host's CPU goes
 
+Date: 2027-01-07 · Kind: measurement · Crate: node · Status: stands
+
 ## The problem
 
 With 900 processes on 32 vCPUs, `peak-failure` and `cheap-storm` miss their targets by a factor of two or more. An earlier profile

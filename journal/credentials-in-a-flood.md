@@ -1,5 +1,7 @@
 # A flood kept a witness at an unknown address unheard
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** [a review](review-of-the-courier.md), and [left](drafts-or-silence.md) as having no fix.
 
 **Cause.** All strangers share 128 checks of a certificate a second, which about 2,000 hosts can use up. A witness that has moved is a stranger.

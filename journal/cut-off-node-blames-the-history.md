@@ -1,5 +1,7 @@
 # A cut-off node said that the network had lost its history
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A node lacked one batch when its link failed, and the others went on. Its `status` said "the network waits for a node that holds the history", and pointed to `lattice trust`.
 
 **Cause.** A node reports that wait after 5 s with a gap, whoever is in reach, and a known wait replaced the warning about reach.

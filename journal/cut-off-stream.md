@@ -1,5 +1,7 @@
 # A cut-off node's stream never ended
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 Found by a tester (a model that wrote none of the code). Cut off for 48 s, a node streamed 0 of 53 verdicts and kept sending keep-alives, so no client went elsewhere.
 
 A stream ended only if its node was not ready, forked or frozen, and a cut-off node is none of these. It now ends once the node has shown no height for 10 s, which is also when the status warns.

@@ -1,5 +1,7 @@
 # Repairing damage, and putting redb behind checksums
 
+Date: 2027-01-06 · Kind: decision · Crate: store · Status: stands
+
 ## The problem
 
 One flipped bit in an old verdict stopped a node as soon as a peer asked for it. Random bytes in `index.redb`

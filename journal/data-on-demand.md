@@ -1,5 +1,7 @@
 # Fetching a block's data on demand
 
+Date: 2027-01-08 · Kind: decision · Crate: execution · Status: stands
+
 ## The problem
 
 Up to 0.4.0 a chain had to bring every block's data to every validator. With 40 shards and 5 MB every 6 s that is 267 Mbit/s into each,

@@ -1,5 +1,7 @@
 # Machines that were switched off filled the send buffer
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** Of 151 validators on one subnet, 50 were switched off. With Linux's usual `wmem_max`, none of 201 blocks had a verdict after 100 s.

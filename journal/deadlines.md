@@ -1,5 +1,7 @@
 # Keeping the minute when heights are slow
 
+Date: 2027-01-06 · Kind: decision · Crate: node · Status: stands
+
 ## Problem
 
 On 60 real nodes two invalid blocks took 64 and 70 s while 20 leaders were killed in turn. And promises.md excused the very

@@ -1,5 +1,7 @@
 # A block that killed the probe restarted every worker without end
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** A valid block took 4,040 MiB of the 4,096 allowed, and the probe in mid-run needed 64 more. Every lane restarted its worker eight times a second for ever, and other shards starved.

@@ -1,5 +1,7 @@
 # Deaths after the roll call
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a test that was expected to fail.
 
 **How it showed.** Of six validators one was dead, and another died after its answer. A seat was vacated all the same, which left three of five.

@@ -1,5 +1,7 @@
 # Twenty validators on lines of 500 kbit/s
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** the fault simulation, in `known_issue_with_lines_of_half_that_rate`. **Open.** The log stands still for 90 s, and a block waits 115 s.
 
 **The line could carry the work.** The load is about 35 entries a second, or 4 kB. A leader sends its batch to five relays and each of those to three peers, one after the other. So a height's bytes take 8 × 4 ÷ 62.5 of its time, about half.

@@ -1,5 +1,7 @@
 # Four late fault seeds: delays that add up
 
+Date: 2027-01-08 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** the check `fault-seeds`, in 3,000 disasters and 2,000 runs that resize. We traced them on `89e8937d`.
 **They are open.**
 

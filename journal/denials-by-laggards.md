@@ -1,5 +1,7 @@
 # Nodes that lagged said that things did not exist
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a reviewer, and by a tester (a model that wrote none of the code). A validator that was cut off answered 404 for a final verdict, and for a new shard. That ended browsers' streams for good, and made `submit` exit 2 for an accepted block. A follower whose heights all came late did the same.
 
 **Cause.** Only 403 and 422 waited for a quorum's word on how far the log is. Commands had each been taught to doubt a 404, and other clients had not.

@@ -1,5 +1,7 @@
 # One 404 after another took 0.3 s each
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A program that asked for 256 shards' next slots in turn saw a verdict after 78 s, against 1 s on 0.5.0.
 
 **Cause.** Each 404 needs a question to a quorum that began after the request. A node asked only on a tick, at most every third, and charged itself for all validators.

@@ -1,5 +1,7 @@
 # How deep to re-execute
 
+Date: 2027-01-05 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 Stopping at 2.5 s has a known price. A block tuned to the depth splits the honest into those who finish and those

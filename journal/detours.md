@@ -1,5 +1,7 @@
 # Getting round a cut
 
+Date: 2027-01-06 · Kind: decision · Crate: link · Status: stands
+
 ## The problem
 
 Nine validators in two halves, joined by one, waited 45 to 260 s for verdicts. P5 says "connected, directly or through

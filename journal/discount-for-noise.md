@@ -1,5 +1,7 @@
 # The discount for noise could bring an overlong block down to `overrun`
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), as a lead, by reading `35b2179`. It was not shown on real nodes.
 
 **Cause.** Where units are uneven, time that the fuel does not explain counts as noise, up to a quarter of the run. A producer can put work into underpriced steps.

@@ -1,5 +1,7 @@
 # Warning before the disk is full
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 In a trial launch a node gave no sign with 300 kB free, and then stopped. History grows by up to 215 GB a year at 40 shards, and nothing prunes it.
 
 | Warn below | Fault |

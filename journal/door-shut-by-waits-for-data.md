@@ -1,5 +1,7 @@
 # Stores that hung shut the door on idle lanes
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). With 38 of 40 shards' fetches hanging, rejections took up to 74 s, and later 97 s.
 
 **Cause.** The forecast took each seat without an answer for a run of 3 s, so it saw full lanes.

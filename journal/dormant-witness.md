@@ -1,5 +1,7 @@
 # A witness that had lost its handovers was not heard
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `77c27b6`.
 
 **How it showed.** An era ended, and a block got its verdict. Three of four validators went back to snapshots from before that, or were restored and trusted. The fourth was up with its own signing record,

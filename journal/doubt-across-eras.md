@@ -1,5 +1,7 @@
 # A node that rejoined as an era ended was believed in the next
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** argument: [lost-records.md](lost-records.md) left a forgotten vote in a new era open, and guessed that the stricter lock covered it. It did not.
 
 **How it showed.** A test aimed at it. Seat 3 changes hands while node 2 lags, and the old operator dies just after its last vote. Nodes 0 and 1 and the newcomer make verdicts in the new era.

@@ -1,5 +1,7 @@
 # `--previous` ignored a witness that had only drafts
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes. It is fixed only for 0.4.0 as the child.
 
 **How it showed.** All stopped on the old release, took snapshots, and restarted on 0.6.0. One died in the hold. The others served a verdict, went back to their snapshots, and started 0.6.0 with `--previous`.

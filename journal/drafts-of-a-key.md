@@ -1,5 +1,7 @@
 # `rotate` left an old key that it did not name
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code). P2 assumes that replaced keys are destroyed.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # The drafts stay
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: stands
+
 **The question.** Eight forks were still listed after [the drafts](drafts.md). If the drafts caused any that could not be
 mended, the silent hold was to take their place, since P2 comes before P5.
 

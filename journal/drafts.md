@@ -1,5 +1,7 @@
 # The held line is a draft
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: stands
+
 **Found by** fault seed 20252189, by a reviewer's scripted stories, and by testers on real processes (models that wrote
 none of the code). The manual promised that any number of disks may go back if one witness is heard in the hold.
 

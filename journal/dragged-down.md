@@ -1,5 +1,7 @@
 # Lanes that spared a low approval got an honest backer slashed
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: undone
+
 **Found by** a tester (a model that wrote none of the code), on seven real nodes, while trying [a fix for another bug](a-spared-liar.md).
 
 **How it showed.** An honest backer vouched at 570 ms, the median of the honest. One liar approved at 101 ms and another objected. Three lanes that had read 470 to 790 ms all signed 203 ms, and the backer lost 10% as too slow.

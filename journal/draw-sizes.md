@@ -1,5 +1,7 @@
 # How many to draw
 
+Date: 2027-01-05 · Kind: decision · Crate: ledger · Status: replaced
+
 ## Spare seats
 
 An undisputed block waited for the slowest of 3 backers and then the slowest of 30 checkers, on machines that differ

@@ -1,5 +1,7 @@
 # Random plans could not lose a history, so testers had to
 
+Date: 2027-01-08 · Kind: decision · Crate: faultsim · Status: stands
+
 **The problem.** Release 0.4.0 listed eight ways to lose verdicts and seven halts. Testers (models that wrote none of the code) had found nearly all of them by hand, one at a time,
 while 928 fault seeds passed. The fault simulation could not draw what they did:
 

@@ -1,5 +1,7 @@
 # A plain restart pointed operators to `trust`
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in the logs of other scripts.
 
 **How it showed.** For up to 3 s after a restart of all, nodes said that too few were intact, and named `trust`. They were only listening. An operator who obeyed would have given up a safeguard for nothing.

@@ -1,5 +1,7 @@
 # One liar could split any election
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** reading the code, for a reviewer's lead that an election passes through sets with too many liars.
 
 **How it showed.** In a test with a real ledger and clerks. Three of ten seats were to change, which fits one motion. A liar proposed one of the three changes first, and every clerk approved it. So liars could seat their newcomers and keep their leavers for an era.

@@ -1,5 +1,7 @@
 # A refused `checker load` emptied the last record
 
+Date: 2027-01-07 · Kind: bug · Crate: checker · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** The documented command, run twice, exited 2 because the network was not new. The first run's record was gone: 2 of 2. A list of URLs in UTF-16 gave a traceback and exit 1, which means a broken promise.

@@ -1,5 +1,7 @@
 # A wiped node or a newcomer took the new release at once
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Beside a quorum on 0.5.0, a node with an empty folder ran the new program for 6 s without `--previous`. After that it could take part neither with the flag nor with the old program.

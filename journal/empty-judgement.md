@@ -1,5 +1,7 @@
 # A first start that was killed at one write left an original in doubt
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), while trying [the kept judgement](killed-first-start.md).
 
 **How it showed.** One of four was down. The rest upgraded from 0.1.0 or 0.2.0, and each was killed between making `lattice-upgrade` and writing it. They then waited for intact nodes.

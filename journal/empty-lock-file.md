@@ -1,5 +1,7 @@
 # An empty `lock` made a folder a node's
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), who attacked the fix in [commands-on-foreign-files.md](commands-on-foreign-files.md).
 
 ## How it showed

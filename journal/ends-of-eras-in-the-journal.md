@@ -1,5 +1,7 @@
 # A witness lacked the end of the restored nodes' era
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a scripted story. The witness has lost its handovers and its record, and keys changed in both eras since the
 snapshots. Reading then showed a second way: a node that fetches several handovers at once noted only the last one's end.
 

@@ -1,5 +1,7 @@
 # A witness without handovers could not be checked
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a scripted story, and listed as beyond any design. The witness has lost both copies of its handovers, and a
 signer of its lock changed keys in one of them. With a record that is mounted as a lone file, one lost folder is enough.
 

@@ -1,5 +1,7 @@
 # Half of a small network refused a good block
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on seven real nodes with one down and two kinds of processor. No one lied.
 
 **How it showed.** Three lanes read a good block at about 0.6 s, and three refused it at 1.4 s. Neither half was company, so after 20 s all had passed. Simulated, 221 of 312 such blocks were refused.

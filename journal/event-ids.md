@@ -1,5 +1,7 @@
 # Event ids that mean the same on every node
 
+Date: 2027-01-05 · Kind: decision · Crate: api · Status: stands
+
 ## The problem
 
 A client times disputes from `/v1/events`, while the node that it listens to may be killed, or may

@@ -1,5 +1,7 @@
 # A ledger that judges evidence and schedules nothing
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 Protocol 2 rejected good blocks whenever lanes or the log fell behind, with nobody faulty: in 74 of 700 random scenarios, half of the blocks

@@ -1,5 +1,7 @@
 # A fork when exactly a third had strayed
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: replaced
+
 **Found by** the check `fault-seeds`, with seed 20202637, one of 3,000 new disasters.
 
 ## What happened

@@ -1,5 +1,7 @@
 # The example client stayed in step with a proxy
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Behind nginx over two validators, one of them cut off or paused, `examples/client.py` gave up after 95 s with its block not logged.
 
 **Cause.** Each turn made two requests, so all 17 submissions went to the bad node and all 17 reads to the sound one. The Rust `submit` had the same mistake and was mended; we had not looked for it here.

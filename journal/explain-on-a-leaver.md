@@ -1,5 +1,7 @@
 # `explain` and `verify` failed on a node that had lost its seat
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). After a rotation the old node served a verdict, and `lattice explain 0/1` on it exited with 3.
 
 **Cause.** Only the two verdict routes let a leaver serve what it has. The route for a block's progress asked for a node that is up to date, even for a final block.

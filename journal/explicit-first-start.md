@@ -1,5 +1,7 @@
 # A history begins with `lattice init`
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 **Problem.** A node with no signing record is either new or wiped, and the files are the same. The rule was that a log begins when all validators answer and none knows
 a height. That had two costs. A network that was wiped whole began again under its old id. And a new network waited for its last operator, so that launch day
 needed `trust --accept-loss`, the disaster command. `reset` needed a state of its own, `Emptied`, on disk and on the wire, to opt out of the rule.

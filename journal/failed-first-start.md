@@ -1,5 +1,7 @@
 # A failed first start spoiled an upgrade with a linked key
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2. 0.3.0 went on.
 
 **How it showed.** Three of four upgraded from 0.2.0, and their first start failed on a port that was still taken. At the next, each record "may be a copy", and the network waited for the fourth.

@@ -1,5 +1,7 @@
 # A run that had failed was kept
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** One shard sent blocks that ask for 8 GiB, and the executor said `Err` as the guide tells it to. Each such run kept the worker's whole

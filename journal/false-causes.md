@@ -1,5 +1,7 @@
 # `status`, the metrics and `explain` gave false causes
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 ## Validators that were back stayed `absent`

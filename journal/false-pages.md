@@ -1,5 +1,7 @@
 # Live pages that said false things
 
+Date: 2027-01-07 · Kind: bug · Crate: pages · Status: stands
+
 A tester (a model that wrote none of the code) found these eight in a browser, on real nodes. Each page was right on a healthy network,
 which is what the browser tests mostly ran. Tests named here are in `crates/api/tests/pages.rs`, which reads the pages of four real nodes
 and signs every report itself. Each failed on the old pages. No fix changes a stored format or costs availability.

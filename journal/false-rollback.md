@@ -1,5 +1,7 @@
 # A node took its own record for rolled back
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 4 times of 4, and once in a random run. No file had been touched.
 
 **How it showed.** A node joined, saw the era end before its first vote, and stopped. At its next start it logged that an old disk had come back, and a restarted bare quorum waited.

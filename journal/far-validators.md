@@ -1,5 +1,7 @@
 # A far validator got almost nothing logged
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on 50 real nodes.
 
 ## How it showed

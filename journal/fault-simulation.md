@@ -1,5 +1,7 @@
 # Simulating whole nodes
 
+Date: 2027-01-05 · Kind: decision · Crate: faultsim · Status: stands
+
 `ordering` and `node` were written in one go. Real networks show a bug once and do not
 repeat it, and they seldom hit the moment between a signature and its sync. So both crates got a seeded
 simulation.

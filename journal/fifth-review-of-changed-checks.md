@@ -1,5 +1,7 @@
 # Fifth review of changed checks
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read every test, fixture, audit and CI script that changed in `2a7074d..2d077b5`, where [the fourth review](fourth-review-of-changed-checks.md) ended.
 It also took ten fixes out and ran their tests. Nothing changed in `lab/` or `scenarios/`.
 

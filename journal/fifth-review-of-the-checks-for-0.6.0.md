@@ -1,5 +1,7 @@
 # Fifth review of the tests and checks that changed in 0.6.0
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read the changes to existing tests in `git diff 6209ab08 a9ee6d88`, after [the fourth review](fourth-review-of-the-checks-for-0.6.0.md). It built and ran nothing.
 
 **Looser, and not restored.** Each came with the undoing of a fix, and is among the known issues.

@@ -1,5 +1,7 @@
 # A node gave the last word on what it did not know
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** three testers (models that wrote none of the code), and by reading for the same mistake.
 
 ## How it showed

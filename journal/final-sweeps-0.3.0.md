@@ -1,5 +1,7 @@
 # Release 0.3.0: what it was measured on, and what still fails
 
+Date: 2027-01-07 · Kind: measurement · Crate: testnet · Status: stands
+
 The product is that of `569fc2e`. `979241d`, half an hour older, had the same sweeps on other seeds, and is named where it differs. [Earlier sweeps](final-sweeps-protocol-3.md) are of older code.
 
 ## Random scenarios and fault seeds

@@ -1,5 +1,7 @@
 # What protocol 3 was measured on, and what still fails
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: stands
+
 `ac3ee6a` has the final ledger, planner, lane and simulator. `28275a1` adds four mends in `node`, which the simulator does not use.
 
 ## The simulator, on `ac3ee6a`

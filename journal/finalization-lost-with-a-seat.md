@@ -1,5 +1,7 @@
 # A node that learnt its seat from a proof dropped the rest of it
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading. A follower repeats its proof, so this mattered only
 if it stopped at that moment.
 

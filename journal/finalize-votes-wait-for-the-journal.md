@@ -1,5 +1,7 @@
 # A voter's folder did not show what it had helped to make final
 
+Date: 2027-01-09 · Kind: decision · Crate: node · Status: stands
+
 **Found by** the fix in [served-before-its-certificate.md](served-before-its-certificate.md), which left it with a failing test. The power fails just after a verdict is served.
 If the serving node's folder and every voter's record are lost too, continuing drops the verdict.
 

@@ -1,5 +1,7 @@
 # Finishing the switch of releases
 
+Date: 2027-01-08 · Kind: decision · Crate: cli · Status: replaced
+
 [The first design](upgrades-without-a-halt.md) ran the old release as a child, and signalled with a motion on shard 0. Read against its promises it had five gaps, and a tester
 (a model that wrote none of the code) then found six faults with the real 0.4.0. One lost verdicts, and one gave a wrong answer.
 

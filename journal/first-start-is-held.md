@@ -1,5 +1,7 @@
 # A first start of all validators had no hold
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes. Four founders went back to images from just
 after `init`. A fifth validator, added since, started 5 s later, and a served verdict had been replaced. The same with only
 a follower as the witness was a listed limit.

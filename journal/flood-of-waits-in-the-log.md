@@ -1,5 +1,7 @@
 # A restarting node warned ten times a second
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading the logs of `chaos` on 900 processes, after all had restarted.
 
 **How it showed.** A node logged "the network waits for nodes whose memory is intact" on every tick until it joined, mostly with the same "0 of 301".

@@ -1,5 +1,7 @@
 # One client could make a follower refuse others' blocks
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** testers (models that wrote none of the code). 600 requests a second for `/v1/status?current=true`, an eighth of one address's allowance, used up the follower's points at its validator, which it then called `down`. Under a flood of badly signed blocks, 51 of 69 good ones got 503. And CORS preflights met no limit at all: 800,000 were answered in 8 s.
 
 **Cause.** Everything that was forwarded shared 320 places, which were sized as if each request cost one point. A status costs four. Preflights were answered outside the layer that charges.

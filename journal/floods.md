@@ -1,5 +1,7 @@
 # Stopping floods at backing
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## Problem
 
 Backers were drawn until three vouched, so a third could back almost any block. We took that for a matter of punishing

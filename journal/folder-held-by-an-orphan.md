@@ -1,5 +1,7 @@
 # A prompt restart found its folder held
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a reviewer (a model that wrote none of the code), twice in 11 runs of the drill of switching on 0.5.0.
 
 **Cause.** The child of a killed node ends a moment after it. A start waited only for that child's port, which it takes after the folder's lock, and only with `--previous`.

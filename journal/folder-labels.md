@@ -1,5 +1,7 @@
 # Every folder names its owner
 
+Date: 2027-01-08 · Kind: decision · Crate: store · Status: stands
+
 **Problem.** Only a journal named a folder's validator, and only a journal or `last-final` its network. Two known issues followed, both found by a tester
 (a model that wrote none of the code). `reset --data` emptied another validator's folder that had lost its journals. And a node took another network's
 folder that had lost `last-final` too, and reported a fork that was none. [The earlier fix](foreign-folder-without-journals.md) had weighed what was left

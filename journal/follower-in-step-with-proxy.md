@@ -1,5 +1,7 @@
 # A follower stayed in step with its proxy
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Its upstream was nginx over two validators, of which one was cut off. A block got no verdict in 70 s, in five of five runs.
 
 **Our wrong guess.** The polls and the witness's requests both rested 500 ms, so we only made the witness's rest random. The case then passed, but after 42 and 55 s.

@@ -1,5 +1,7 @@
 # Followers that listed each other never refused
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a reviewer of [the table of answers](refusals-that-counted.md).
 
 **Cause.** A refusal must be unanimous, and the copy that came back round got `catching-up`, which may also mean that it has counted.

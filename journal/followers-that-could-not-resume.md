@@ -1,5 +1,7 @@
 # Followers that could not resume
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** two testers (models that wrote none of the code).
 
 ## `wasm-follow`

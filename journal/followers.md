@@ -1,5 +1,7 @@
 # Followers
 
+Date: 2027-01-08 · Kind: decision · Crate: follower · Status: stands
+
 ## The problem
 
 Only a validator could serve a wallet or a bridge. It then had to face the public, and took 128 event streams. The goals were 5,000 streams of single shards at 57 verdicts a second,

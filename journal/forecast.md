@@ -1,5 +1,7 @@
 # Following the lanes' progress
 
+Date: 2027-01-06 · Kind: decision · Crate: planner · Status: replaced
+
 ## Problem
 
 With 40 runaway blocks a minute the p99 wait was 31 s, and with a fifth dead at peak load 25 s. Traces (`--example waits -- storm-40 --slowest 3`)

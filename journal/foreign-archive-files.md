@@ -1,5 +1,7 @@
 # More archive files of another history
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code). [The first fix](archive-files-of-another-history.md) compared hashes, and left the cases in which one file ends much sooner than the other.
 
 **Fix.**

@@ -1,5 +1,7 @@
 # `wasm-follow` adopted 0.3.0's books of another network
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 Found by a tester (a model that wrote none of the code). Given such books, it printed only verdicts 5 to 7 of 0 to 7, stamped the books with the new network's id, and kept a head of slot 505 in a chain that ended at 8.
 
 Books of 0.3.0 name no network, and their `next` and `heads` were taken on trust. The follower replays the verdicts before `next` anyway, so it now works out the heads again and refuses if they differ.

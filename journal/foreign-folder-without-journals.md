@@ -1,5 +1,7 @@
 # `reset` emptied another network's folder that had lost its journals
 
+Date: 2027-01-08 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A folder lost both journals, and `--data` named it for another network. `reset` exited 0 and deleted its verdicts. `node` started on it, and reported a fork that was none.

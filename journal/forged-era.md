@@ -1,5 +1,7 @@
 # `verify` could not refuse a forged era
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). One verdict of a saved page named an era that never was. `verify` exited 3, which means "try again", and judged nothing. 0.5.0 exited 1.
 
 **Cause.** Fetching the handovers that a proof lacks took every shortfall for the node's lag.

@@ -1,5 +1,7 @@
 # A lone upstream can forge a receipt
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: replaced
+
 This stays open (`known_issue_a_lone_upstream_cannot_forge_a_receipt`). These options were weighed, and none was built.
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 # A forging third got honest validators slashed
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** the `cartel` simulation, which slashed an honest validator in 17 of 200 runs. All figures are simulated, with 900 noisy validators of which 270 are upgraded. The command is in `docs/calibration.md`.
 `--percent` is what the liars hint, as a share of the true time. At 50 they copy the very readings that can be slashed, which is the harder case for today's lane.
 

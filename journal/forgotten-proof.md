@@ -1,5 +1,7 @@
 # The proof of a later era was forgotten at a restart
 
+Date: 2027-01-08 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`.
 
 **How it showed.** Three of four validators went back to snapshots from before an era's end. The fourth had lost its folder and [showed its lock](dormant-witness.md), so they waited.

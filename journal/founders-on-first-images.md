@@ -1,5 +1,7 @@
 # A handover did not expose founders on images from just after `init`
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 4 of 4 runs.
 
 **How it showed.** Seat 3 changed hands, and the other three went back to images from before their first votes. The leaver gave them the handover with their own votes. They stayed intact, and replaced a served verdict.

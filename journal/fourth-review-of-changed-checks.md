@@ -1,5 +1,7 @@
 # Fourth review of changed checks
 
+Date: 2027-01-07 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the code) read every existing test, audit and CI script that changed in `d287ead..2a7074d`, where [the third review](third-review-of-changed-checks.md) ended.
 It built nothing. It ran six fault seeds and one case on real nodes, with release builds of `2a7074d`. No fault test had its seed, workload or time limit eased, except as listed here.
 

@@ -1,5 +1,7 @@
 # Fourth review of the tests and checks that changed in 0.6.0
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read the changes to existing tests, audits and checks in
 `git diff 21bd2a95 6209ab08`, which includes `be9c7141` and follows [the third review](third-review-of-the-checks-for-0.6.0.md).
 It built and ran nothing, so the restorations are untried. Six changes are looser. The third review's six are restored, two of them as

@@ -1,5 +1,7 @@
 # Freezing protocol 4, and carrying its open blocks into protocol 5
 
+Date: 2027-01-08 · Kind: decision · Crate: frozen · Status: stands
+
 Protocol 5 changes what the ledger keeps of a block, so heights that 0.4.0 certified need a ledger of their own to replay.
 
 ## Options

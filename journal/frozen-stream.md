@@ -1,5 +1,7 @@
 # A frozen node's stream went on with keep-alives
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 Found by a tester (a model that wrote none of the code). With a node's syncs hung and `/health` saying `frozen`, its stream sent only keep-alives
 for 60 s while 36 verdicts passed, and a new stream got 200.
 

@@ -1,5 +1,7 @@
 # Two loops that kept thin lines full
 
+Date: 2027-01-08 · Kind: bug · Crate: link · Status: stands
+
 ## Past the capacity of thin uplinks
 
 A tester (a model that wrote none of the code) ran 13 real nodes on uplinks of 0.7 Mbit/s. Offered 20 blocks a second they delivered all, and offered 42 they delivered 8.

@@ -1,5 +1,7 @@
 # `verify` misjudged gaps between pages
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A file that lacked a page passed if the next page was empty. One shard's page beside a later whole page was refused.
 
 **Cause.** The check compared the verdicts' numbers, and not what the pages claim to cover.

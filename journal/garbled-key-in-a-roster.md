@@ -1,5 +1,7 @@
 # One wrong digit in a roster unseated the wrong operator
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real nodes, just after [bad keys had stopped refusing a whole roster](rosters-that-stalled.md).
 An election dropped seat 1 of six, and seat 5's signing key was garbled. Seat 5 was vacated for good, and seat 1 stayed.
 

@@ -1,5 +1,7 @@
 # The planner ran good blocks' disputes out of their windows
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 **Found by** a sweep of `silent-objectors` over rates of objections, made to measure the envelope. Figures are simulated.
 
 **How it showed.** With `traffic.work = "2s"` and 30 objections a minute, 3 of 145 disputed good blocks were rejected, with 556, 588 and 600 reports. All 601 honest validators were up.

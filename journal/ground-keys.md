@@ -1,5 +1,7 @@
 # Keys chosen to win terms
 
+Date: 2027-01-06 · Kind: decision · Crate: protocol · Status: stands
+
 A leader's ticket was a verifiable random function of the network's id and the term. An era's first terms are known in advance, and
 a validator may rotate its key at will, so liars could try keys until theirs won a run of terms. About 15 of 900 could then censor
 for over a minute. In the fault simulation, 7 of 22 liars who try 2,000 keys each win at least 15 terms in a row, and blocks miss P5.

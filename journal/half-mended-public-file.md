@@ -1,5 +1,7 @@
 # A move did not mend a stale key in a `.pub` file, nor a rotation a stale address
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** 0.3.0 rotated a key, and this release moved the node. The file kept the retired key, and a genesis made of it refused the node. Likewise `rotate` kept an address that 0.3.0 had moved away from.

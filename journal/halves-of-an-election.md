@@ -1,5 +1,7 @@
 # Two halves of an election blocked each other
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Four of seven had a file that dropped one validator, and then all got one that dropped two. The election took 489 s, against 27 s without the file in between.

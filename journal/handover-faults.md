@@ -1,5 +1,7 @@
 # Seven fault seeds, four mechanisms
 
+Date: 2027-01-06 · Kind: decision · Crate: node · Status: stands
+
 Seven of 8,192 seeds failed in release 0.2.0, all with changes of keys or seats. I expected one fault in the handover. There were two, and
 two more that had nothing to do with it. Each plan is written out in `crates/faultsim/src/tests/regressions.rs`. Six of them failed before the mends
 and passed after them on protocol 2's ledger, with nothing else changed.

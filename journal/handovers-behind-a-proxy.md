@@ -1,5 +1,7 @@
 # A proof from one node, and no handovers from the next
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 Found by a tester (a model that wrote none of the code). Behind a proxy that picks among four nodes, one of them cut off since before a handover,
 7 of 32 `submit` commands exited 2 with "not a Lattice node's" for an accepted block.
 

@@ -1,5 +1,7 @@
 # The signing record keeps its handovers
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 **The problem.** A node that lost its folder kept a lock of an era that it could no longer prove. It showed that lock without its own vote, and peers took `f + 1` signatures under keys that they knew as proof of a later era ([dormant-witness.md](dormant-witness.md)).
 That failed once another signer had changed keys, and such a node knew only the first addresses. Both were known issues in which verdicts could be replaced.
 

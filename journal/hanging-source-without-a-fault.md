@@ -1,5 +1,7 @@
 # A source that hung showed no fault
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** One validator's requests got no answer. `status` exited 0 after 13 missed blocks.

@@ -1,5 +1,7 @@
 # Shards that began to hang at once cost the others their minute
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** [an earlier fix's test](rest-used-up-by-hangs.md), and by a tester (a model that wrote none of the code), whose shard of hanging blocks barely kept its pace.
 
 **How it showed.** Six shards hang a machine that is three times slower than the reference. A good block behind them waited for six hangs of 12 s. One shard that hangs every 6 s cost 4.5 s of each lane for each block, so it fell behind on a busy host.

@@ -1,5 +1,7 @@
 # Blocks that hung the executor starved other shards
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four healthy nodes.
 
 **How it showed.** Three of eight shards sent a block every 6 s that hung the executor. The other shards' blocks of 20 ms waited up to 100 s, and the wait was still growing.

@@ -1,5 +1,7 @@
 # Slow disks, delay and thin lines on one machine
 
+Date: 2027-01-07 · Kind: measurement · Crate: testnet · Status: stands
+
 [This schedule](real-node-faults-protocol-3.md#the-schedules) had last failed on ten machines, for its hot shard. `python -m lab.hardship` now plays it on one, with the same load and checks. A relay stands in for the lines.
 Syncs of 600 ms stand in for ten operations a second, and give heights of 2 s where those gave 1.4.
 

@@ -1,5 +1,7 @@
 # Starting before the dispute opens
 
+Date: 2027-01-05 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 In `steady` with 900 processes, disputes over runaway blocks took 4 to 7.2 s and all others 2 to 2.5 s. So the p99 was

@@ -1,5 +1,7 @@
 # `/health` said 200 while verdicts were gone
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code).
 
 **How it showed.** With `verdicts` cut short by an unfinished copy, `/health` was 200 after 0.3 s while 424 to 557 of 773 verdicts were gone. With one bit

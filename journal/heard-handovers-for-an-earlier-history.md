@@ -1,5 +1,7 @@
 # A follower showed an earlier history only its stored handovers
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes and two followers.
 
 **How it showed.** A quorum went back to snapshots from before a rotation and a continuation. The only witness was a follower behind a follower that had lost its folder. A served verdict was replaced in 2 of 2 runs.

@@ -1,5 +1,7 @@
 # Backlogs heavier than the envelope's
 
+Date: 2027-01-07 · Kind: decision · Crate: planner · Status: stands
+
 Fault seed 214 missed the minute. It has four validators, one of them lying, and a backlog of 35 noisy blocks of which several are bad. The slowest machine is needed for every block.
 
 ## The test asked for too much

@@ -1,5 +1,7 @@
 # Late verdicts on heights of about 4 s
 
+Date: 2027-01-07 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** the fault simulation: two written plans, seven wide seeds, and `with_long_delays` on seeds other than its own. A minute is 12 to 15 such heights, and getting logged and made final takes four or five of them.
 I printed every open block's answers and duties at each height. There were four mechanisms.
 

@@ -1,5 +1,7 @@
 # Reads that waited for a 404 shut out final verdicts
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). In a halt, 1,200 pollers behind nginx took all 384 connections of its address on both validators, and 91% of the reads of a final verdict got 502.
 
 **Cause.** [Confirming each 404](denials-by-laggards.md) held it for 5 s.

@@ -1,5 +1,7 @@
 # A kept objection got a final 403, and then counted
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real nodes, just after [early objections were first kept](liars-who-went-free.md).
 
 **How it showed.** An objection to an unbacked block got 202. Its author rotated its key, and the same report then got 403, which tells a client that it does not count. At the backing it counted, and was slashed.

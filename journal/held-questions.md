@@ -1,5 +1,7 @@
 # A network that held questions used up the listening time
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`.
 
 **How it showed.** Three of four validators went back to snapshots, and started 25 s before their network, which delivered the last 3 to 5 s of datagrams as it came up.

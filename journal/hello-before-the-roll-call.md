@@ -1,5 +1,7 @@
 # A hello that was under way stood in for the answer to a roll call
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading. Its run on real processes did not show it.
 
 **How it showed.** In a test of the lane. A living validator would count as absent, which can put a vacating off by an era.

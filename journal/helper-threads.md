@@ -1,5 +1,7 @@
 # Work on other threads between calls was not counted
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** An executor compiled on six threads that `begin` started and `load` looked at. A block of 4.2 s of CPU read 0.85 s on four honest nodes, and was accepted.

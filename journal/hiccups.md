@@ -1,5 +1,7 @@
 # One spin of an executor could become an objection
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a model's reading of [the rerun in short calls](lengths-of-calls.md), and by a tester (a model that wrote none of the code), whose worker lost 15 s of CPU time once on four real nodes.
 
 **How it showed.** An executor spun once in a good block, by its own fault. The machine passed its test block, no checker had been heard yet, and it objected at once, at the cost of a tenth of its stake.

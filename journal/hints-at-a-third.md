@@ -1,5 +1,7 @@
 # Hints at a third of the true time make blocks late
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the `cartel` simulation. **Open.** `known_issue_hints_at_a_third_of_the_time_make_no_block_late` shows it.
 
 We had blamed the round that a lean takes, since its hint must be logged first. Switching rules off one at a time showed otherwise. Each row is the same 8 seeds at `--percent 37`, with 900 validators.

@@ -1,5 +1,7 @@
 # Hints, leaning and backing among few
 
+Date: 2027-01-07 · Kind: decision · Crate: execution · Status: replaced
+
 This changes L3 to L5 of [lane-company.md](lane-company.md). Figures are simulated, with 900 validators unless stated. *Noisy* is a `jitter` of 0.12.
 
 ## The problem

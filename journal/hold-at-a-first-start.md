@@ -1,5 +1,7 @@
 # A first start gave its witness only 3 s
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: stands
+
 **Found by** a scripted story, and listed as beyond any design until a reviewer (a model that wrote none of the code)
 disagreed. A quorum goes back to machine images from between `init` and its first vote, and begins a second history.
 

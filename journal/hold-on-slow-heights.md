@@ -1,5 +1,7 @@
 # The hold on slow heights
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** the check `fault-seeds`, with seed 10000119 on `8232f7cf`. It passed on 0.4.0 and on `42f0054c`.
 
 Six validators come back from power cuts and restores, with 17 s of backlog, on heights of 2.8 s. The log stands two heights before an era's end. An era begins only once

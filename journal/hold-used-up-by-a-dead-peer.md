@@ -1,5 +1,7 @@
 # A dead peer used up the hold
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Six of seven went back to snapshots. Four started, a fifth
 ran for 1.5 s, and the sixth came 35 s later. The four had no hold, and a served verdict was replaced before the witness
 started 10 s after that.

@@ -1,5 +1,7 @@
 # A split, or a second joining, used up the hold
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** reading: the first while a like bug was mended, and the second by a tester (a model that wrote none of the code).
 Among 100, a split of 20 s between vouching and joining left a hold of 13 s. An outage while a node joined anew left none.
 

@@ -1,5 +1,7 @@
 # An outage used up the hold
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), after another had listed it as a lead. Three of four went
 back to snapshots, and lost their network for 35 s a second after they started. They then had no hold, and a served
 verdict was replaced before the witness started 8 s later.

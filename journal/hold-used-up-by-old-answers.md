@@ -1,5 +1,7 @@
 # Old answers of peers that had joined used up the hold
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in three ways. Each replaced a served verdict.
 
 - A holder answered once and died, or a laggard that had kept running was cut off. The first real quorum, 35 s later, had no hold.

@@ -1,5 +1,7 @@
 # Charging clients for what they cost
 
+Date: 2027-01-06 · Kind: decision · Crate: api · Status: stands
+
 ## The problem
 
 Each route had a fixed price in points. `/v1/verdicts` cost 20 whether it returned nothing or 1 MiB of proofs, so one address

@@ -1,5 +1,7 @@
 # Keeping clients from the vote, and from each other
 
+Date: 2027-01-05 · Kind: decision · Crate: api · Status: stands
+
 ## The problem
 
 A validator's HTTP port is open to producers, checkers and browsers. It has 64 MiB in all, and with

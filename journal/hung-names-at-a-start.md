@@ -1,5 +1,7 @@
 # Hung host names held up a start
 
+Date: 2027-01-09 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a reviewer's arithmetic (lead 50), and then shown on real processes.
 
 **How it showed.** Among 300 validators every third is down, and its name goes to three silent name servers, so a look-up takes 30 s.

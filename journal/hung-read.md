@@ -1,5 +1,7 @@
 # One read of a hung disk silenced `/health`
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 Found by a tester (a model that wrote none of the code). With a node's reads and syncs hung, one request for an old verdict left `/health` and `status`
 without an answer, where they should have said `frozen`.
 

@@ -1,5 +1,7 @@
 # One scrape on a hung volume silenced the API
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 Found by a tester (a model that wrote none of the code). With the data folder on a FUSE mount that had stopped answering, one read of `/metrics` left `/health`, `/v1/status` and an open stream hanging for over 40 s.
 
 `/metrics` asked for the files' lengths on the only HTTP thread. [hung-read.md](hung-read.md) guessed that this needs no disk, which holds only for a local one.

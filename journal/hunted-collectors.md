@@ -1,5 +1,7 @@
 # Each hunted leader cost a second
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a reviewer, as a restored check: with a third of 46 validators killed as they come to lead, the log must stand still for under a second each. It took 15.06 s for 15, and other changes flipped it either way, at 61 validators too.
 
 **Cause.** Half of the terms took 0.5 s and the rest 1.3 s. The next leader collects the votes that end a term, so it is named, and killed, before its certificate has left. One validator in `n` then volunteers in each round of 200 ms,

@@ -1,5 +1,7 @@
 # A restarted network spent a third of its minute idle
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** the `fault-seeds` check, in which five seeds were late. Five more were outside it. I printed each height's open blocks and each lane's outputs, from the moment at which verdicts were owed.
 
 | Seeds | Wait | First height after | What else |

@@ -1,5 +1,7 @@
 # One intact laggard spoke for a restored quorum
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** the authors, who kept it as a limit. A tester (a model that wrote none of the code) showed it on real processes.
 
 **How it showed.** One of four was down while a verdict was made. The other three were restored from an earlier backup, and all four started. The slot was decided again, and both proofs verified.

@@ -1,5 +1,7 @@
 # The fault simulation took its excuse from the nodes
 
+Date: 2027-01-07 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code).
 
 **How it showed.** By reading. After a lost record, verdicts were owed only if over a third of the nodes said that they were ready, and a node stayed in doubt until it said so. A bug that kept nodes unready would have excused itself, and had `trust` played over it.

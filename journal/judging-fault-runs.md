@@ -1,5 +1,7 @@
 # Tests that can see a wrong verdict
 
+Date: 2027-01-06 · Kind: decision · Crate: faultsim · Status: stands
+
 With every dispute made to accept its block, 14 of 14 fault seeds passed. The fault simulation checked the log, and of the verdicts only that the last good block
 was accepted. The audit judged verdicts, but only over an ideal log or in real time. Neither had load on a slow log, where protocol 2 rejected good blocks.
 

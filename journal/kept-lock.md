@@ -1,5 +1,7 @@
 # A running node kept the lock of a history that was given up
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 2 of 2 runs. [Letting a laggard pass a lock on](laggard-dropped-the-lock.md) brought it in. **It is open.**
 
 **How it showed.** Unseen snapshots had given up an era, and a validator ran with its record of that. Two others stopped for 8 s. That validator was then reset, yet the two waited for history when they returned, also after `trust`.

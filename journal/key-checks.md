@@ -1,5 +1,7 @@
 # Where to check that a key is a key
 
+Date: 2027-01-06 · Kind: bug · Crate: protocol · Status: stands
+
 A genesis could hold all-zero, identity or invalid keys. Proofs of possession covered only the voting key. Under ZIP 215 anyone can
 sign for an Ed25519 key of small order, and such an X25519 key shares a secret that everyone knows.
 

@@ -1,5 +1,7 @@
 # A key on ramfs got its record there
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2.
 
 **How it showed.** A reboot of all lost every record, and the network waited for `trust`.

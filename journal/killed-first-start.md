@@ -1,5 +1,7 @@
 # A first start destroyed the times by which it had judged
 
+Date: 2027-01-08 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Three of four were restored from backups of 0.1.0 that left out the empty `lock`. The first start on each was killed in its first sync of the journal. At the second they denied a final verdict, and signed a rival.

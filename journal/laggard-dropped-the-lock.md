@@ -1,5 +1,7 @@
 # A running laggard dropped the witness's lock
 
+Date: 2027-01-08 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`.
 
 **How it showed.** Validator 2 had been cut off, running, since the snapshots of 0 and 1. An era ended. Then 0 and 1 went back, and 3 lost its folder and reached only 2. They replaced a verdict.

@@ -1,5 +1,7 @@
 # Witnesses that exposed only a third let the rest go on
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** the grid of `mishaps.rs`, and first left as it was ([witnesses-of-drafts](witnesses-of-drafts.md)). Of six, two
 witnesses stop. The other four make more verdicts final, and go back to snapshots. The witnesses' lock exposes its two other
 signers. The remaining two look like laggards, are a quorum with the witnesses, and replace what those had missed.

@@ -1,5 +1,7 @@
 # Commands took a lagging node's word
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 Found by a tester (a model that wrote none of the code). With a node cut off, `verify --stakes` exited 0 with a slashed validator's whole
 stake, `explain 0/2` exited 2 with "the log has no block" for a final block, and `pending` said "Nothing is pending" beside an open motion.
 

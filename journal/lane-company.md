@@ -1,5 +1,7 @@
 # A lane that knows its error and waits for company
 
+Date: 2027-01-06 · Kind: decision · Crate: execution · Status: replaced
+
 This replaces the rules of [checking-before-signing.md](checking-before-signing.md), and [hints.md](hints.md) later changed some. Figures are simulated, with 900 validators, unless stated.
 *Noisy* is a `jitter` of 0.12. *Beyond* counts signed honest approvals over `slash_factor` from their block's honest median, disputed or not.
 

@@ -1,5 +1,7 @@
 # What a lane says under protocol 5
 
+Date: 2027-01-08 · Kind: decision · Crate: execution · Status: stands
+
 [One band](one-band.md) took the decision to stake away from the lane. This entry is about what was left to decide. L2 to L9 went, with about 2,400 lines in the lanes and the planner and 1,600 of their tests.
 
 ## A lane's words follow from the log

@@ -1,5 +1,7 @@
 # Several lanes on a validator
 
+Date: 2027-01-06 · Kind: decision · Crate: planner · Status: stands
+
 One lane a validator stopped a storm at about 45 runaway blocks a minute. Figures are simulated with 900 validators and 2 seeds unless
 stated; waits are the worst seed's disputed p99 from submission.
 

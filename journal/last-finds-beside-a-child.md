@@ -1,5 +1,7 @@
 # Three finds in the last fixes to `--previous`
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), twice each on real processes, too late for a fix or a test. The manual's ordinary upgrades held in its runs.
 
 | Find | Cause, by reading | Fix left to try |

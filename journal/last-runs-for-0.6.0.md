@@ -1,5 +1,7 @@
 # The last runs before 0.6.0
 
+Date: 2027-01-09 · Kind: measurement · Crate: testnet · Status: stands
+
 None was on the released commit itself. Later commits changed how a data source is given up, how a node starts with `--previous`, and the change commands.
 
 ## New fault seeds

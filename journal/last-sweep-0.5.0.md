@@ -1,5 +1,7 @@
 # Three fault seeds that fail in 0.5.0
 
+Date: 2027-01-08 · Kind: measurement · Crate: faultsim · Status: stands
+
 **Found by** a sweep of new seeds on `fd65fe49`. **All three are open,** and `tests/open_seeds.rs` in the fault
 simulation runs them. We read the causes from traces and the code, and tried no mend.
 

@@ -1,5 +1,7 @@
 # The last sweep of new fault seeds
 
+Date: 2027-01-08 · Kind: measurement · Crate: faultsim · Status: stands
+
 We ran about 1,600 seeds from 30000000 on `34d7174`. None forked, lost a verdict or gave a wrong one.
 
 | Seeds | Outcome |

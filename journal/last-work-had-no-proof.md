@@ -1,5 +1,7 @@
 # A replaced operator's last work had no proof
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** A leaver had 45 readings, and no proof ever showed more than 26.

@@ -1,5 +1,7 @@
 # A report that counted was told `late` after a restart
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading, as [what an earlier fix left open](late-between-two-requests.md). On four real processes, all 36 reports that had counted were told `late` after their node was killed and restarted.
 
 **Cause.** An undisputed verdict lists no reports, and only the API's memory had them.

@@ -1,5 +1,7 @@
 # What stayed late after the door was mended
 
+Date: 2027-01-07 · Kind: decision · Crate: node · Status: stands
+
 The first and third have since been taken up: see [the backlog](backlog-on-slow-heights.md) and [the censors](seats-that-a-walk-skips.md).
 
 Each case came from an earlier sweep or review, and has an expected-to-fail test. Figures are simulated at 900 validators unless stated.

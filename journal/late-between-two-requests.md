@@ -1,5 +1,7 @@
 # A client between two requests was told `late`
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** reading, while mending [a similar bug](counted-report-told-late.md).
 
 **Cause.** An undisputed verdict lists no reports, so a report that had counted looked like one that never came. A follower said `late` by itself.

@@ -1,5 +1,7 @@
 # Late data ended sound workers on a quorum at once
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes.
 
 **How it showed.** Pushed data came 13 s late, and the executor loads for 70 s. Another shard waited 69 s, against 0.6 s on 0.5.0.

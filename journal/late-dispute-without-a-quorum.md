@@ -1,5 +1,7 @@
 # A bad block's late dispute missed the minute
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** [the sum of the waits](owner-of-the-minute.md).
 
 **How it showed.** In the ledger's test, a block found bad at 44 s and objected to at 55 s got a whole window, and ended at 90 s.

@@ -1,5 +1,7 @@
 # A founder's first start deadlocked a restart
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 13 of 24 networks. Three of four founders began the log
 and lost power. Two came back, the fourth started for the first time, and all waited for good.
 

@@ -1,5 +1,7 @@
 # A node that could not know said `late`
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading, as [what an earlier fix left open](late-after-a-restart.md).
 
 **How it showed.** A report had counted on an undisputed block. A node that had passed the block by a snapshot gave it the same `late` as to one that never counted.

@@ -1,5 +1,7 @@
 # Fault seeds that were late before 0.3.0
 
+Date: 2027-01-07 · Kind: measurement · Crate: faultsim · Status: stands
+
 We swept 2,314 new seeds on `8cb8928`, and about 1,200 on later commits. None forked, lost a verdict or gave a wrong one. Seeds above 900000 come from the final sweeps.
 
 ## Mended

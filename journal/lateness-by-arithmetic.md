@@ -1,5 +1,7 @@
 # Backlogs and floods that stay late
 
+Date: 2027-01-09 · Kind: measurement · Crate: planner · Status: stands
+
 Each of these has more work than its lanes can do in a minute. Figures are simulated. The first two tests now demand every verdict, within a bound.
 
 | Case | Arithmetic | Measured | Bound |

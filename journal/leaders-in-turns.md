@@ -1,5 +1,7 @@
 # Censors who win six terms in a row: an attempt that was not kept
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: undone
+
 The censors' seed 0 takes 96 s. It was thought to share the cause of [the refused proposal](a-refused-proposal.md), and does not: two liars of seven
 hold the best ticket of six terms in a row, and on round trips of 2 s a term takes 12 s. That follows from the keys alone.
 

@@ -1,5 +1,7 @@
 # Leaders by lot, and timeouts that follow measurements
 
+Date: 2027-01-06 · Kind: decision · Crate: ordering · Status: stands
+
 ## Problem
 
 On `8a24b84` the order of leaders was a public shuffle. Fifteen dead leaders in a row stopped the log for 64 s and

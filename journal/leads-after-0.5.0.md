@@ -1,5 +1,7 @@
 # The 67 leads that 0.5.0 left
 
+Date: 2027-01-09 · Kind: review · Crate: docs · Status: stands
+
 A reviewer (a model that wrote none of the code) collected these from the journal and the code. None was among the known issues.
 "Mended" rests on the runs of the entry that is named. "Not tried" means that we know of no attempt to reproduce it, so it may be a bug.
 

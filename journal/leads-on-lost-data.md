@@ -1,5 +1,7 @@
 # Leads on lost data and halts
 
+Date: 2027-01-07 · Kind: review · Crate: store · Status: stands
+
 Testers (models that wrote none of the code) left these untried on `35b2179`. Each has now been tried.
 
 | Lead | Outcome |

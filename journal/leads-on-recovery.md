@@ -1,5 +1,7 @@
 # Five leads on lost history and false alarms
 
+Date: 2027-01-09 · Kind: review · Crate: store · Status: stands
+
 A reviewer (a model that wrote none of the code) listed these, with these [numbers](leads-after-0.5.0.md).
 
 | | Lead | Outcome |

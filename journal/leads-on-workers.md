@@ -1,5 +1,7 @@
 # Leads on workers
 
+Date: 2027-01-08 · Kind: review · Crate: execution · Status: stands
+
 Each was tried once, on four real nodes with a custom executor. None slashed anyone or accepted a bad block.
 
 | Lead | Result |

@@ -1,5 +1,7 @@
 # Forgers who copy an outlier were company for it
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the `calibration` and `cartel` simulations. Forging at half the true time slashed an honest validator in 1 of 95 runs, and the cartel came within 1.06 of that in 147.
 This continues [forging-third.md](forging-third.md). All figures are simulated, with 900 noisy validators. The commands are in `docs/calibration.md`.
 

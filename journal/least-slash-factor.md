@@ -1,5 +1,7 @@
 # A `slash_factor` of 1.6 got an honest validator slashed
 
+Date: 2027-01-07 · Kind: bug · Crate: protocol · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in one of about 2,750 simulated runs with drawn rules.
 
 **How it showed.** Four validators with `jitter` 0.12 run blocks of about 0.5 s. One shades its times by 0.7 and objects falsely. Simulated:

@@ -1,5 +1,7 @@
 # A dispute lacked the report of a leaver
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading, after [fault seed 5000032](retired-keys-kept-their-say.md).
 
 **How it showed.** Of four, one objects falsely, and one whose software signs plain reports has a change of keys that was put off. Its report was refused, so the objector went unslashed and the good block was rejected.

@@ -1,5 +1,7 @@
 # A leaver that missed its handover was never told
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `86d7852`.
 
 **How it showed.** A validator was cut off while its seat changed hands. A minute after the cut healed, its `/health` was 200, and it answered 404 for a final verdict.

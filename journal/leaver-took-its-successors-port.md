@@ -1,5 +1,7 @@
 # A restarted leaver took its successor's port
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0, by following the walkthrough on one machine.
 
 **How it showed.** After a seat had changed hands, all five nodes restarted with their usual commands. The leaver bound the newcomer's address, and whichever came second exited.

@@ -1,5 +1,7 @@
 # A leaver's folder lacked the last height that it showed
 
+Date: 2027-01-08 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 1 run of 2.
 
 **How it showed.** `genesis --continue` from a running leaver's folder refused, since that very node held one height more.

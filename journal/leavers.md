@@ -1,5 +1,7 @@
 # The history left with the seats
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on 0.4.0.
 
 **How it showed.** Four seats were given away 30 s apart, with no fault. Each newcomer voted from a snapshot and began to fetch the old verdicts, which takes 80 s for a day of them. When the last

@@ -1,5 +1,7 @@
 # Taking a continued genesis file erased what lay in and beside the record
 
+Date: 2027-01-09 · Kind: decision · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. The only survivor had one wrong bit in
 `data/handovers`. `init` emptied the whole copy beside its record, and no node could prove the era again. The tester also
 saw one start under the new file wipe an intact record, and read that another seat's `--signing-record` would be wiped.

@@ -1,5 +1,7 @@
 # A validator that was left out of a reset halted the new history
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: undone
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`. A first fix was built and undone.
 
 **How it showed.** Three of four ran `reset`, and made new verdicts. The fourth came back, and nothing was final again. Some nodes' loops spun, and they reported a hung disk.

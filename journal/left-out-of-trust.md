@@ -1,5 +1,7 @@
 # A validator that came back after `trust` halted the log
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 4 times of 5.
 
 **How it showed.** Three of four were restored and trusted while the fourth was down, and made new verdicts. The fourth came back with a handover of the history that they had lost, and they followed it into an era that was not theirs.

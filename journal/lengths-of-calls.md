@@ -1,5 +1,7 @@
 # One cap on a call's units was both too small and too large
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on the unchanged WebAssembly example. Both finds come from the cap in [cheap-openings.md](cheap-openings.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Simulated liars and audits under protocol 5
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 Protocol 5 moved the attack surface. A lie can now be a reading, which stakes nothing, and an honest report is guarded by a band. The simulated liars

@@ -1,5 +1,7 @@
 # The drill's liars had stopped lying
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** the `wasm-chain` check, which failed in CI after four passes on another machine.
 
 ## How it showed

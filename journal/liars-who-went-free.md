@@ -1,5 +1,7 @@
 # Liars who went free, and which of them must
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a model's reading of the manual's limits against the promise to punish liars. The small `depth` came from `drawn_rules.rs`.
 
 A slash needs `q` reports that contradict the liar (P1), and the liar's own report in the same verdict. For each case we asked whether the rule could have had both.

@@ -1,5 +1,7 @@
 # One peer's word could reorder a backlog
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** the author of [the door's rule](one-door-rule.md), which brought it in. A leader took the longest wait that any peer claimed for a block. So one liar could put a shard's oldest block last, or have its backlog overtaken.
 
 **What a leader can know.** Peer A says that slot 1 has waited 30 s, and peer B that slot 2 has waited 50 s. That is a lie if the producer counts upward, and may be true if not. Nothing signed tells them apart, so a rule must lean on the slots, and do little harm when they do not rise.

@@ -1,5 +1,7 @@
 # Five lies that cost no stake, and one bench that is not earned
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 A reviewer (a model that wrote none of the code) listed these. I changed no rule for them. The reasons are arguments, and no variant was run.
 
 R3 slashes only on `q` reports, and only a dispute has those. P3 then rejects the block if its objector escapes. So every further dispute is a further chance to reject a good block, and a right verdict comes before a punished liar.

@@ -1,5 +1,7 @@
 # How near disputes come to what the lanes allow
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 Under protocol 5 the slowest disputes missed their goals in most scenarios with faults. It was not known how much of that the planner could mend.

@@ -1,5 +1,7 @@
 # Lines in the simulator
 
+Date: 2027-01-08 · Kind: decision · Crate: testnet · Status: stands
+
 ## Problem
 
 On 64 machines at three sites, a prototype had a p99 of 17.5 s for disputed blocks and 13.7 s for the others. The simulator had said 10 and 5.5 s.

@@ -1,5 +1,7 @@
 # Repairing fragments without knowing the delay
 
+Date: 2027-01-06 · Kind: decision · Crate: link · Status: stands
+
 ## The problem
 
 A receiver asked for missing fragments every 90 ms, eight times, and then gave up. I expected waste on slow links. The

@@ -1,5 +1,7 @@
 # The 20 s of listening push a restart on slow links past the minute
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`. It is open.
 
 **How it showed.** Exactly a quorum of 7 to 16 had a power cut, on links of 1.2 s. Another validator had missed an era's end, and heard no one. Verdicts took 51 to 62 s, and over 60 s in 3 of 27 restarts.

@@ -1,5 +1,7 @@
 # The listening before a first start ran out in an outage
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 2 of 2 runs.
 
 **How it showed.** Three of four went back to images from just after 0.5.0's `init`, and started with `--previous` while UDP was down for 40 s. They replaced a verdict before a witness came, 10 s after the outage.

@@ -1,5 +1,7 @@
 # The listening time ran out while a node heard no one
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `77c27b6`.
 
 **How it showed.** Three of four validators went back to snapshots, and started 5 s before their network came up. The fourth had never stopped, was 1.2 s away, and was connected at the same instant as the rest.

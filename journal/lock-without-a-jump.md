@@ -1,5 +1,7 @@
 # The lock of a history that was given up without a jump halts a restart
 
+Date: 2027-01-08 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`. It came with [the lock as proof](dormant-witness.md). It is mended only in part.
 
 **How it showed.** On 0.3.0, three of four validators were restored and trusted. The lost history had ended an era, and the fourth, which had lost its folder and was never reset, kept waiting for handovers.

@@ -1,5 +1,7 @@
 # Voting by locks, and a signing record outside the data folder
 
+Date: 2027-01-06 · Kind: decision · Crate: ordering · Status: stands
+
 ## Problem
 
 On `8a24b84` final verdicts could be replaced with nobody lying. Six validators: two lag, two lose their

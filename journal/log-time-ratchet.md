@@ -1,5 +1,7 @@
 # Liars could ratchet log time ahead
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** the fault simulation's check of log time, in seed 60464, where it was 45 ms past its limit. That had been left as "not traced".
 
 **Cause.** A node keeps what log time is ahead of its clock, and what it is owed, as two figures. A long step raised the first. A short step then lowered the first, and also raised the second.

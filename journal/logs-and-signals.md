@@ -1,5 +1,7 @@
 # A node that waits for nothing but its disk
 
+Date: 2027-01-06 · Kind: decision · Crate: api · Status: stands
+
 ## The problem
 
 Logs were written straight to standard error by whichever thread had something to say. With a reader that stayed open and

@@ -1,5 +1,7 @@
 # A lone record or journal of an early release passed for the original
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** the authors, who kept it as a limit, and a reviewer (a model that wrote none of the code), who asked for its test back.
 
 **How it showed.** Two of four got only their 0.1.0 journals back from a backup, with plain `cp`, and upgraded beside a laggard while the fourth was down. They replaced a verdict.

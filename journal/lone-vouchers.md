@@ -1,5 +1,7 @@
 # Liars who were too few, or too far down the order, went free
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code), and by runs of `large-cartel`.
 
 **How it showed.** In three seeds of `cartel-flood`, 1,541 of 2,199 bad blocks were refused although one to three unbenched liars had staked a vouch on them.

@@ -1,5 +1,7 @@
 # A long `overrun` let lying backers go free
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** With `overrun=18s`, an endless block that a liar had backed was `refused` without a dispute. The liar went on, and other shards' blocks waited up to 110 s. Default rules did the same on machines 8.5 times slower than the reference.

@@ -1,5 +1,7 @@
 # Quicker heights and a true clock on long paths
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 With round trips of 2 s and more, fault tests come within seconds of the minute, and any change can tip one over. I listed each view's proposal, votes and certificates in virtual time, and found three costs.

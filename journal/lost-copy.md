@@ -1,5 +1,7 @@
 # A copy that was lost was never fetched again
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** The stores lost a fetched file before its run. The good block was `unavailable` after 32 s, with no further request to its producer.

@@ -1,5 +1,7 @@
 # A lost write in an index
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), for `index.redb`. The test for the fix showed the same in `handovers.redb`.
 
 **How it showed.** One block of a stopped node's index was put back as it had been a few flushes earlier. The node panicked inside redb at every start, or

@@ -1,5 +1,7 @@
 # Nodes that have lost their signing record
 
+Date: 2027-01-06 · Kind: decision · Crate: ordering · Status: replaced
+
 [A later rule](rejoining.md) replaced the exceptions and the limits below.
 
 ## Problem

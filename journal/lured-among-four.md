@@ -1,5 +1,7 @@
 # Among four, a liar could lure a machine into a slash
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a model's review of [company among few](company-among-few.md), and shown by tests of the lane and the planner.
 
 **How it showed.** A machine reads a block of 600 ms as 130 ms, a liar copies its hint, and a third validator is unheard for 4 s. The machine signs as the larger camp.

@@ -1,5 +1,7 @@
 # A machine id that was new at each boot made every record a copy
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), twice.
 
 **How it showed.** After a power cut all four nodes were up with every file untouched, and waited for `trust`.

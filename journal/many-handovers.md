@@ -1,5 +1,7 @@
 # A newcomer to a network that has had many handovers
 
+Date: 2027-01-06 · Kind: decision · Crate: store · Status: stands
+
 ## The problem
 
 `turnover` ends 3,000 eras a day, with six new operators in each. A node with only the genesis file needed 7 s to vote after a day of that, and 52 s after ten.

@@ -1,5 +1,7 @@
 # One command on many machines
 
+Date: 2027-01-05 · Kind: bug · Crate: testnet · Status: stands
+
 `lattice run --hosts` has to work from 2 to 1,000 machines, any of which may be killed, cut off or
 restarted at any moment, without a remote shell and without trusting wall clocks.
 

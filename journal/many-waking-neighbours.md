@@ -1,5 +1,7 @@
 # Many waking neighbours made a sound lane look asleep
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code). Four nodes shared a core with 24 loops of `usleep(50)`, and rejected 11 of 12 good blocks.
 
 **Cause.** Turns of under 30 µs [counted as yielding](sleeping-executors.md). So many neighbours, or one with a real-time priority, leave an honest thread no more.

@@ -1,5 +1,7 @@
 # An open block kept a margin that the larger set's liars could fill
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading.
 
 **How it showed.** In a test of the ledger, 20 seats grew to 30 under an open block. It kept its margin of 7, and ten liars at the front of its new order accepted it.

@@ -1,5 +1,7 @@
 # An upgrade in a hold of 0.5.0 still hid two kinds of rollback
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** reading, and left open in [upgraded-in-a-hold](upgraded-in-a-hold.md). Both then forked among whole replicas.
 
 | Case | Cause | Fix |

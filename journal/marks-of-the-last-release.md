@@ -1,5 +1,7 @@
 # A witness of 0.5.0 that has only marks (open)
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: replaced
+
 **Found by** reading, and [listed](witnesses-of-another-release.md) with no test. `marks.rs` of the whole nodes now has one, and a control in which the same witness stops the quorum.
 A node whose link passes nothing stands for 0.5.0 there.
 

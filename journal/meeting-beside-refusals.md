@@ -1,5 +1,7 @@
 # A bare quorum beside one refusal could not meet
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** fault seed 69, and by a tester (a model that wrote none of the code) on seven real nodes with two kinds of processor, two of them down.
 
 **How it showed.** Three lanes read a good block as 248, 280 and 606 ms, and the fourth validator had objected before the backing. After 20 s all three refused it. The tester saw 5 of 39 good blocks refused.

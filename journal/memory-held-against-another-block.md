@@ -1,5 +1,7 @@
 # One block's memory was held against another
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four healthy nodes whose executor reserves 2,100 MiB of its 4 GiB for each run.
 
 **How it showed.** Good blocks were rejected as `unavailable`, in two ways.

@@ -1,5 +1,7 @@
 # A node that missed a move could not learn it from the one that moved
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `86d7852`.
 
 **How it showed.** One of four validators was off while two ran `lattice move`. Later it started and the fourth stopped. A quorum was up with all its files, and nothing became final.

@@ -1,5 +1,7 @@
 # A restore in place passed when there was no stamp
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code).
 
 **How it showed.** The record was the one writable file in its folder, or a backup lacked the undocumented `.stamp` and came back with `rsync --inplace --delete`. The restored nodes counted as intact, and replaced a verdict.

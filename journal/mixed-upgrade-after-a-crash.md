@@ -1,5 +1,7 @@
 # A mixed upgrade halted after one crash
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Of four nodes of 0.5.0, two had `--previous` and one waited without it. The fourth crashed. Three were up, all on the new program, and no verdict came in 110 s.

@@ -1,5 +1,7 @@
 # More pages that said false things
 
+Date: 2027-01-08 · Kind: bug · Crate: pages · Status: stands
+
 A tester (a model that wrote none of the code) found these in a browser, on 0.4.0. None had been mended since. Tests are in
 `crates/api/tests/pages.rs` unless another place is named. Those marked † were run on the old pages and failed; the other faults were confirmed by reading.
 The blank grid after a restart is in [shard-pages.md](shard-pages.md).

@@ -1,5 +1,7 @@
 # A motion that was outdated before the upgrade could still pass
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** reading the code, after [outdated motions](outdated-motions.md) were mended.
 
 **How it showed.** In a test of the upgrade. Protocol 5 kept a motion for a key, an address or a producer when a newer one passed. Protocol 6 took it over, so one late approval could bring back an abandoned key.

@@ -1,5 +1,7 @@
 # `move A`, `move B`, `move A` ended at B
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). The third command exited 0 with "moves to A", and logged nothing.
 
 **Cause.** So that a command can be repeated, `propose` reused any pending motion with the same changes, even one that a later motion undoes. Producer keys and rules had the same hole, and so did a node whose list was old.

@@ -1,5 +1,7 @@
 # `submit` called a key replaced that had only moved
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A motion moved a producer's key from shard 0 to shard 1. `submit` signed for shard 0, and said that the key "has been replaced": 2 of 2.

@@ -1,5 +1,7 @@
 # A third moved an unpinned reference fivefold
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** Of 21 machines in two tiers, the slowest seven claimed to be quick. Estimates were nearly five times too short, and blocks of 7 s were accepted. Starting after the warm-up, they reached 3.9-fold in 100 simulated minutes.

@@ -1,5 +1,7 @@
 # A node that moved when `move` returned halted a bare quorum
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0, by following the command's help with one of four
 nodes down. No verdict came for 120 s.
 

@@ -1,5 +1,7 @@
 # Links that passed no fragment of a message halted the log
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a model that followed up what [the first fix](narrow-links.md) had left, on real nodes.
 
 **How it showed.** Sound links joined seven validators in a chain, and the others dropped what did not fit an MTU of 800, or of 576. The log halted at the first or second block, which had no verdict after 70 s.

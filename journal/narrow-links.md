@@ -1,5 +1,7 @@
 # Links that dropped only full datagrams halted the log
 
+Date: 2027-01-07 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `86d7852`.
 
 **How it showed.** Sound links joined seven validators in a chain. The others dropped what did not fit an MTU of 1,200, as a tunnel can. The log halted within 12 s, and 124 of 160 blocks had no verdict. With those links cut, none waited over 5 s.

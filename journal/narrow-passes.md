@@ -1,5 +1,7 @@
 # Checking a pass
 
+Date: 2027-01-06 · Kind: bug · Crate: execution · Status: stands
+
 ## Problem
 
 One good block in 400,000 was rejected in `noisy-upgrade` while 299 liars shaded their times by 1.6 (seed 70002). We

@@ -1,5 +1,7 @@
 # In a continued network, a newcomer took its predecessor's vote for its own
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A newcomer was down across its handover. After a power cut
 it called its record rolled back, and the quorum that needed it waited.
 

@@ -1,5 +1,7 @@
 # A newcomer of another release took a seat that it could not use
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A newcomer on 0.4.0 joined a network on 0.3.0, or the reverse. Its arrival put the leaver out, and then every link was refused. With one other validator down, the log halted.
 
 **Cause.** The call, the welcome and the arrival travel outside the link, and carried no version. The arrival is meant to show that the newcomer can take part.

@@ -1,5 +1,7 @@
 # One newcomer's address stopped a whole roster
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A newcomer gave an IPv6 address in an IPv4 network. Every node refused the roster, so a listed deposit was never made.

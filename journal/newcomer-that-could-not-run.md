@@ -1,5 +1,7 @@
 # A newcomer took the seat, and then could not run
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 5 times of 5.
 
 **How it showed.** Its record was another network's, its folder another seat's, or its API port taken. It signed its arrival, the leaver lost the seat, and only then did the node exit. With one other down, the log stood still.

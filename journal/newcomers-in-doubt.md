@@ -1,5 +1,7 @@
 # New operators counted as wiped, and halted a quorum
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** the fault simulation, whose check was then loosened. A tester (a model that wrote none of the code) showed it on real processes.
 
 **How it showed.** Two of six were down, and two of the rest handed their seats over. No one had lost anything, and no verdict came.

@@ -1,5 +1,7 @@
 # New operators that restarted before their handover were in doubt
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2. 0.3.0 has it too.
 
 **How it showed.** Two of six were down, and two seats were handed over. The newcomers restarted after the motion had passed, and after the handover the network waited.

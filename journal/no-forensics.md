@@ -1,5 +1,7 @@
 # Files of 0.1.0 and 0.2.0 always count as possible copies
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 **Problem.** Those releases left nothing that tells a node's own files from a restored backup. So that two-thirds could upgrade without the rest, 0.4.0 judged them by birth and
 write times, and kept its judgement in `lattice-upgrade`. Testers (models that wrote none of the code) broke that again and again:
 [in place](backups-in-place.md), [without the lock](backups-without-lock.md), [after a failed start](failed-first-start.md), [after a killed one](killed-first-start.md).

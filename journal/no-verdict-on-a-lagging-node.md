@@ -1,5 +1,7 @@
 # `verify` and `explain` said that a final verdict did not exist
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Behind a balancer with one cut-off node, `verify SHARD/SLOT` and `explain VALIDATOR SHARD/SLOT` said at once that a block "has no final verdict", though it had slashed a validator. Both exited 3.
 
 **Cause.** They believed the first 404.

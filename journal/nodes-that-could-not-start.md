@@ -1,5 +1,7 @@
 # Nodes that could not start again
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** testers (models that wrote none of the code). None of the fixes changes a format, or costs measurable time.
 
 | How it showed | Cause | Fix |

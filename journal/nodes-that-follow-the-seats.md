@@ -1,5 +1,7 @@
 # Whole nodes that follow a changing set of seats
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 **The problem.** The protocol and the ledger could [add and vacate seats](adding-and-vacating-seats.md). A node still took the genesis file's count for the range of its peers.
 
 ## A vacated operator is a leaver, and an added one a newcomer

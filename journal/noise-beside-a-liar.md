@@ -1,5 +1,7 @@
 # The breach of P7 at a jitter of 0.25
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** `cartel --draw`. Seed 501142 no longer shows it, and 501385 does.
 
 **The trace.** Four validators, of whom one lies, run a block of 0.8 s, the longest that counts as good. One honest machine reads 1.02 s, one 1.52 s, and the third passes at 1.4 s. With the liar, three of four are against, and B3 refuses the block after 3.5 s. So two honest machines were over 1.75 times off beside a whole `f` of liars, which is outside what P7 assumes.

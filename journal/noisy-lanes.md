@@ -1,5 +1,7 @@
 # A workload that waits for memory, and lanes too noisy to check
 
+Date: 2027-01-06 · Kind: decision · Crate: execution · Status: stands
+
 ## The problem
 
 The built-in workload touches no memory, and its runs differ by 1 to 3%. A Wasm interpreter on a shared host had shown 7 to 12%.

@@ -1,5 +1,7 @@
 # Noisy machines were flagged as co-scalers
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** the calibration sweep at a `jitter` of 0.2 to 0.3, and in a run on real nodes, where six of seven validators had `suspected_co_scaler`.
 
 **Cause.** There were two. Each reset of a profile was a strike, and two probes in a row over 4/3 off are a reset, which noise often brings about.

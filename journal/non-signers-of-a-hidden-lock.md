@@ -1,5 +1,7 @@
 # After an upgrade in a hold, only signers kept the witness's lock
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes, just after [that fork](upgraded-in-a-hold.md)
 was mended. Among four, `genesis --continue` took the folder of the node that had not signed the lock, and kept the rival.
 Among six, two laggards and the two witnesses finalized it by themselves.

@@ -1,5 +1,7 @@
 # An older processor objected alone, against two approvals
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes of the WebAssembly example, with no liar.
 
 **How it showed.** A hashing block of 0.95 s took a machine without SHA extensions 3.2 times as long. One validator was down. The machine signed `unfinished` at 3 s, and lost a tenth of its stake when the fourth came back, in 3 of 3 runs.

@@ -1,5 +1,7 @@
 # A third that objects to good blocks, and helps with no dispute
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 **Found by** sweeps of `silent-objectors`, and [left open](windows-in-a-queue.md) since protocol 4.
 **How it showed.** 235 of its 299 disputed blocks were late, by up to 170 s. Figures are simulated, at 900 validators.
 

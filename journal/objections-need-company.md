@@ -1,5 +1,7 @@
 # From 18 validators a slower processor objected alone
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: replaced
+
 **Found by** a model's review of [the fix for fewer](objecting-alone.md), and shown by an expected-to-fail test. A simulation of 22 and 40 validators, half of them four times slower on the blocks, then slashed 3 and 6 honest ones in 12 runs each, with no liar.
 
 **Causes.**

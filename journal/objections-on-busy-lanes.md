@@ -1,5 +1,7 @@
 # False objections got good blocks rejected on busy lanes
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a run of `objector-flood` on 900 processes, which rejected 6 good blocks with 581 to 600 reports each. A sweep of `objector-third` showed it too, and a tester (a model that wrote none of the code) did on 34 nodes that were short of CPU.
 
 **Cause.** Once undisputed blocks were behind, disputes got a sixth of the lanes' time, "since a dispute ends by itself". For a good block that end is a rejection.

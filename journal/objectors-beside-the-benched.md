@@ -1,5 +1,7 @@
 # Objectors waited for ever beside a benched validator
 
+Date: 2027-01-08 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** the check `fault-seeds`: 6 of its 800 seeds (88, 252, 380, 456, 473, 511), and later 9. [Giving objections company](objections-need-company.md) brought it in, and no release had it.
 That change was tried on 200 seeds, of which none showed it. The full set ran too late, and the work could not land.
 

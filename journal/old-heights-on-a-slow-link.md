@@ -1,5 +1,7 @@
 # Old heights passed for the present
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), who attacked the fix in [final-refusals.md](final-refusals.md).
 
 ## How it showed

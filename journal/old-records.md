@@ -1,5 +1,7 @@
 # An old signing record came back unchanged, and was believed
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code).
 
 **How it showed.** Two of four ran for a while on a second record, and then on their first again: a move was called off, or a volume had once been mounted late.

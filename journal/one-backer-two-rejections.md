@@ -1,5 +1,7 @@
 # One lying backer can be behind two rejections
 
+Date: 2027-01-07 · Kind: bug · Crate: protocol · Status: stands
+
 **Found by** the `calibration` example, in one of 3,600 attack runs, and shown on real nodes by a tester (a model that wrote none of the code). **Not mended.**
 
 **How it shows.** A validator vouches 0.1 s for two open good blocks of 0.5 s. A different liar objects to each. Both disputes slash the backer, and both blocks are rejected.

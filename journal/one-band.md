@@ -1,5 +1,7 @@
 # One band for each block
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 An honest machine must never be slashed. Up to 0.4.0 that was a matter of odds: a lane decided when to stake by about a hundred

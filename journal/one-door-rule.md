@@ -1,5 +1,7 @@
 # One rule for the door
 
+Date: 2027-01-07 · Kind: decision · Crate: planner · Status: stands
+
 The door had three ways to set a block back: 15 s for a backlog, 120 s for a block that looked withheld, and 120 s for a shard with a count of blame. Backlogs were measured in slots.
 Now a shard's line goes by waits, and shards are charged by lane time. Figures are simulated at 900 validators, on one seed unless stated.
 

@@ -1,5 +1,7 @@
 # One order for backers and checkers, and the chance a day
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 The design had two orders for a block: its backers' at the logging, and its checkers' at the backing. The bound was stated for one seed, 3.5 × 10^−9 at worst. But a lying leader

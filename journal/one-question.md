@@ -1,5 +1,7 @@
 # A planner that asks one question
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 The planner was tuned for 900 single lanes and 40 shards. At 1,023 validators with ten lanes, 341 shards and blocks of 2 s it was slow, and under overload it made work of its own. Six of its files imported each other.

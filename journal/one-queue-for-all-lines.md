@@ -1,5 +1,7 @@
 # A queue that all lines share halted the log
 
+Date: 2027-01-09 · Kind: decision · Crate: link · Status: stands
+
 ## How it showed
 
 A reviewer of 0.5.0 ran 900 real processes on one host, with round trips of 100 ms and 6.7 blocks a second. Just after the start, `tc` limited each uplink to 100 Mbit/s with a queue of 20 ms, all

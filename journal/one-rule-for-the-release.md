@@ -1,5 +1,7 @@
 # One rule for the release that a node runs
 
+Date: 2027-01-09 · Kind: decision · Crate: cli · Status: replaced
+
 **Problem.** Six conditions in four places decided when a node took its files over: one for each case that had gone wrong. A tester (a model that wrote none of the code) found four more between them:
 [a crash in a mixed upgrade](mixed-upgrade-after-a-crash.md), [a restart after a failed switch](restart-after-a-failed-switch.md), [plain starts together](plain-starts-together.md) and [a power cut](power-cut-with-previous.md).
 

@@ -1,5 +1,7 @@
 # One shard's verdicts, other origins, and vanished clients
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 ## Finding one shard's verdicts
 
 A bridge wants one shard of up to 341, in the order of `sequence`, so that ids and pages work as before.

@@ -1,5 +1,7 @@
 # Four ways in which a data source failed all shards
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** two testers (models that wrote none of the code), on real nodes.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A change of era behind one-way cuts halted a connected quorum
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** Of four validators one was down, and another heard only the second and was heard only by the first. The log went on through detours until a key changed. Then nothing was final for as long as the cuts lasted.

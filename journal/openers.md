@@ -1,5 +1,7 @@
 # Who pays for a dispute that ends without a quorum
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 P7 says that one liar forces at most one rejection before it is benched. A dispute that overloaded lanes do not finish rejects its block, and R3 slashes no one. Its opener is either
 an honest checker of a runaway block or a liar, and the log can look the same for both.
 

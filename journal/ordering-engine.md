@@ -1,5 +1,7 @@
 # Fitting the consensus engine to a quorum of 600
 
+Date: 2027-01-05 · Kind: decision · Crate: ordering · Status: replaced
+
 This is the design of 0.1.0. [locks.md](locks.md) and [leaders.md](leaders.md) tell what replaced it.
 
 ## Problem

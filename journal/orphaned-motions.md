@@ -1,5 +1,7 @@
 # A seat's next operator could withdraw its predecessor's motion
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** reading the code, while listing what the ledger keeps by seat.
 
 **How it showed.** In a test of the ledger. An approved motion waited for its newcomer while its author's seat changed hands. The successor withdrew it alone, and any motion of its own would have replaced it.

@@ -1,5 +1,7 @@
 # Each outage took 10 s of a hold
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading. Among whole replicas, four outages of 12 s then ended a
 hold in which a witness had had about 10 s to be heard.
 

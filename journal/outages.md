@@ -1,5 +1,7 @@
 # The backlog of an outage
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## Problem
 
 A block expired 50 s after it was logged. That keeps P5 under any load, but an outage of 5 minutes, or of 2 with the fastest

@@ -1,5 +1,7 @@
 # A producer's motion that was outdated before its shard's first block could still pass
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading the code. It was what [an earlier fix](motions-outdated-before-the-upgrade.md) left open.
 
 **How it showed.** On real processes. Under 0.5.0 a motion for a shard's key lacked one approval, and a second motion for that shard passed before its first block. After the upgrade, one late approval passed the first.

@@ -1,5 +1,7 @@
 # An outdated motion for a seat outlived the upgrade
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** On real processes. Under 0.5.0 a motion to give away or vacate a seat lacked one approval, and a quorum then restored that seat's keys. After the upgrade one late approval expelled the rescued operator. A motion to retire a shard likewise outlived a newer producer.

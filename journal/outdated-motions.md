@@ -1,5 +1,7 @@
 # Outdated motions undid newer ones
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** two testers (models that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** A motion for a producer key that had been given up passed on one late approval, and locked out the newer key. And a motion for a leaver's keys, logged after its replacement had passed, gave it its successor's seat and stake.

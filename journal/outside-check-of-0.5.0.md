@@ -1,5 +1,7 @@
 # The outside check of 0.5.0
 
+Date: 2027-01-08 · Kind: review · Crate: checker · Status: stands
+
 A tester (a model that wrote none of the code) listed what the brief and the manual promise. It recorded what clients sent and got back while real
 nodes failed under load, and judged those records with a checker of its own.
 

@@ -1,5 +1,7 @@
 # Lying hints had a good block refused
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a sweep of the `cartel` example on 900 simulated validators: seed 9500185 with `--hints skewed --percent 30`. It has not been shown on real processes.
 
 **How it showed.** Two good blocks were `refused`, of 336,000 in 420 runs.

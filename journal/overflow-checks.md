@@ -1,5 +1,7 @@
 # Overflow checks in release builds let one datagram end every node
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: stands
+
 **The lead.** A reviewer noted that tests check overflow and release builds do not, so what panics in one wraps silently in the other. We turned the checks on in `1bd8b68`,
 reasoning that a stop does less harm than a wrapped figure, and that the fault simulation's absurd messages had found every overflow that a peer can reach.
 

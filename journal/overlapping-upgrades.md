@@ -1,5 +1,7 @@
 # Overlapping restarts in an upgrade halted the network for ten minutes
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** Four operators upgraded from 0.2.0 within seconds of each other. Each new node ignored every peer that it had met as an old one, for 600 s, even after that peer had upgraded. The first verdict came after 593 s.

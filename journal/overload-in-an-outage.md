@@ -1,5 +1,7 @@
 # `status` advised more lanes in an outage
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 A tester (a model that wrote none of the code) suspected it from the code. With two of four nodes stopped and 320 blocks sent five times, the node's outbox
 filled and 576 requests got 503 `busy`. `status` then said, beside the halt, that blocks were coming too fast and that lanes should be added.
 

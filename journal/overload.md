@@ -1,5 +1,7 @@
 # What a leader logs when it cannot log everything
 
+Date: 2027-01-05 · Kind: bug · Crate: planner · Status: stands
+
 ## Problem
 
 When compilers took over half of the host, `steady` did not slow down: it collapsed, and would not have come back.

@@ -1,5 +1,7 @@
 # Overtaken blocks were refused for good
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes. After an outage of 118 s a producer with even slots kept its shard full. Of the 250 good blocks that had waited, 16 to 121 got a final 422 in four runs of four.
 
 **Cause.** The ledger remembers 1,024 runs of free slots, and gives up the one that was used longest ago. Each new block that overtook the backlog left a gap. The backlog went in from its low end, which kept one run fresh,

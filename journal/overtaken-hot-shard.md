@@ -1,5 +1,7 @@
 # A hot shard's backlog was overtaken
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** the fault check on real machines ([four runs of four](real-node-faults-protocol-3.md#a-hot-shards-backlog)), and shown on four local nodes by a tester (a model that wrote none of the code).
 
 **Cause.** Fifteen slots stood for 90 s, which they are only at a block every 6 s. At a block every 1.5 s, new blocks overtook a backlog of 22 s. They then filled the places, and the backlog got one.

@@ -1,5 +1,7 @@
 # The node's own queue of fetches got good blocks rejected
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** two testers (models that wrote none of the code), on real nodes.
 
 | How it showed | Before | After, one run each |

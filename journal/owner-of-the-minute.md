@@ -1,5 +1,7 @@
 # One owner for a block's minute
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 **Found by** a reviewer: the ledger, the planner and the lanes each took a share of the 60 s by constants of their own, and no one added them up.
 
 `Wait::time_left_us` now holds all eleven shares. It replaced six constants, and the settings `longest_hearing_us`, `last_heights` and `rescue_from_us`.

@@ -1,5 +1,7 @@
 # Heights a second, and the length of a leader's term
 
+Date: 2027-01-05 · Kind: decision · Crate: ordering · Status: stands
+
 ## Pace
 
 With the storm rules in, `steady` met its waits but used 19.1 protocol cores against a target of 16. A profile

@@ -1,5 +1,7 @@
 # Seats change hands no faster than their newcomers fetch the history
 
+Date: 2027-01-08 · Kind: decision · Crate: cli · Status: stands
+
 **The problem.** A tester (a model that wrote none of the code) gave all four seats of a network away by motions that were approved together.
 The ledger spaced them 64 heights apart, about 30 s, while a day of history takes 80 s to fetch. 1,316,319 of 1,728,000 verdicts ended up with the leavers alone.
 No node had failed. The old rule, at most `f = n − q` seats at one height, assumed that a newcomer has the history 64 heights later.

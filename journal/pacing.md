@@ -1,5 +1,7 @@
 # Finding the uplink's rate, and keeping to it
 
+Date: 2027-01-08 · Kind: decision · Crate: link · Status: stands
+
 ## The problem
 
 On uplinks of 100 Mbit/s with tail-drop queues of 20 ms, 150 real processes gave 7 verdicts a second of the 57 offered, and 900 all but stopped. Such a queue holds 250 kB, and a leader or

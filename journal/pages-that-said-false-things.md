@@ -1,5 +1,7 @@
 # Pages and the report said false things
 
+Date: 2027-01-09 · Kind: bug · Crate: pages · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in a browser, on ten real nodes of `9accc8ae`.
 
 | It said | Cause | Fix | Test in `tests/browser` |

@@ -1,5 +1,7 @@
 # Old disputes, and plots that fit
 
+Date: 2027-01-06 · Kind: bug · Crate: pages · Status: stands
+
 ## Finding disputes
 
 The overview listed disputes from memory, so a restart lost them, and nothing led from a validator to its slashes. The archive

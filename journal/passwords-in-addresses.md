@@ -1,5 +1,7 @@
 # A follower logged its upstream's password
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **Cause.** Addresses were shown as given. So they were in every command's errors, in clap's quotation of a bad value, in `--help` with `LATTICE_NODE` set, and in `examples/client.py`. A follower's status and metrics name upstreams only by number.

@@ -1,5 +1,7 @@
 # A verdict that is lost everywhere hid later ones
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** reading, after [the salvage](salvaging-old-verdicts.md). Each test below but the last failed without its fix.
 
 | Bug | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # One producer's backlog made a follower refuse others' blocks
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). While one address held its 112 places, a producer of 39 shards had four, and was refused up to 908 times for 312 blocks. Behind a second follower even one block at a time was refused.
 
 **Causes.** Once half of an allowance was in use, every address had only its reserved share. And all clients of a follower are one address to its upstream.

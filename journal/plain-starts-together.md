@@ -1,5 +1,7 @@
 # Nodes that started together without the flag lost their way back
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Seven of 22 started on the new program without `--previous`, beside a working quorum of 0.5.0. Three or four took their files for good, in each of three runs.

@@ -1,5 +1,7 @@
 # Taking the plan out of the hashed state
 
+Date: 2027-01-06 · Kind: decision · Crate: planner · Status: stands
+
 ## Problem
 
 Consensus hashed the crews and forecasts, so changing a fraction in them meant a new network. One policy lay in four

@@ -1,5 +1,7 @@
 # Three faults of the planner beside a third that withholds
 
+Date: 2027-01-09 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** tracing `silent-objectors` once [its disputes were few](objecting-third.md), and by [a scenario](objecting-third/changing-cartel.toml) in which a third
 changes its attack at the target's size. A tester had reported late blocks in such a run. Ours had 44, of up to 121 s, on seed 54, and 128 s on seed 1. Figures are simulated.
 

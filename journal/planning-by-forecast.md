@@ -1,5 +1,7 @@
 # A planner for a ledger that schedules nothing
 
+Date: 2027-01-06 · Kind: decision · Crate: planner · Status: replaced
+
 ## Problem
 
 Protocol 3's ledger draws no seats and keeps no clocks, so everything that protocol 2 hashed about who runs what had to move into the planner, without resting on a block's

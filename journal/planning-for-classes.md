@@ -1,5 +1,7 @@
 # Planning for classes and bands
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: replaced
+
 ## The problem
 
 Under protocol 5 a bad block's dispute opens only after a margin of votes, where one objection used to do. And a false reading costs nothing. The prototype of [one band](one-band.md) was late for both reasons.

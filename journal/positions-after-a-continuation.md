@@ -1,5 +1,7 @@
 # A resumed stream skipped verdicts after a continuation
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** two testers (models that wrote none of the code). A client had streamed 8 verdicts, and the network was continued from a backup with 3. Resumed with its last id, the stream answered 200 and left out 5 new verdicts.
 
 **Cause.** An id was a number among the verdicts, and a continuation uses numbers again. Paging by `from` had the same fault. Log time goes back too, so even a kept id could skip new disputes. Followers already compare histories.

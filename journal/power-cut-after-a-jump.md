@@ -1,5 +1,7 @@
 # A power cut just after `trust` halted the log
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 3 times of 3. The [jump](left-out-of-trust.md) had brought it in, and no release had it.
 
 **How it showed.** The trusted nodes were killed about a second after the jump. All four then came up, and terms failed one after another for good.

@@ -1,5 +1,7 @@
 # A power cut of 900 real processes
 
+Date: 2027-01-08 · Kind: measurement · Crate: ordering · Status: stands
+
 **The question.** After a cold start nodes [hold finality back](../docs/recovery.md#the-hold) for 30 s. That had run only in simulation and on small networks, and verdicts must still come within 60 s of the restart.
 
 **The run.** `scenarios/realistic.toml` with this event added, as `lattice run FILE --duration 110s --cpu-share 0.01 --seed N`. All 900 shared one otherwise idle AMD EPYC of 32 cores. The new commit was `7513de59`.

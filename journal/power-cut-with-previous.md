@@ -1,5 +1,7 @@
 # A start with `--previous` waited for witnesses twice
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** two testers (models that wrote none of the code), on real processes.
 
 **How it showed.** Four nodes lost power while two had the flag, and a block took 67 s. With one of four down, each restart with the flag stopped the log for 36 s.

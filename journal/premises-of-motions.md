@@ -1,5 +1,7 @@
 # A motion says what it takes for granted
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 **The problem.** A tester (a model that wrote none of the code) raced commands against the last approval of a motion, with a window of about one height.
 `propose --withdraw` reported success for a motion that then took effect, within 3 races. `propose --rule depth=3s` copied a `slash_factor` that was just being replaced, and put it back, within 8.
 `pending --wait` exited 0 for a dropped motion, and `move` beside `rotate` exited 2 over a shared serial.

@@ -1,5 +1,7 @@
 # A short backup's verdicts lost their proofs after a fork
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** reading, after [the salvage](salvaging-old-verdicts.md).
 
 **Cause.** Such verdicts have only the backup's certificate as their proof. After `genesis --continue --forked`, the file refused every earlier certificate (rule A5).

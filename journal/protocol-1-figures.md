@@ -1,5 +1,7 @@
 # Figures of protocol 1
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: replaced
+
 These runs were made before protocol 2 and its voting rules, so they no longer describe the product. They are kept for
 comparison. The *baseline* is commit `5d9a47c`, with [the plain rule](baseline.md).
 

@@ -1,5 +1,7 @@
 # Protocol 2 on many machines
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: stands
+
 These runs were made before release 0.2.0. The faults on slow disks are among the reasons for [protocol 3](evidence-ledger.md).
 
 Results of `lattice run --hosts` (how it works) and of `lattice node`. The machines were VMs whose traffic went

@@ -1,5 +1,7 @@
 # Sweeps of protocol 2
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: replaced
+
 The last figures of release 0.2.0, kept for comparison. They were measured under an audit that gave an outage's backlog ten times the outage, and a fault
 simulation that did not judge verdicts (see judging-fault-runs.md).
 

@@ -1,5 +1,7 @@
 # The waits of 0.2.0 on 900 processes
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: replaced
+
 Each row is one run on a virtual AMD EPYC with 32 vCPUs, at a CPU share of 0.01, with the scenario's own seed.
 
 These are of commit `97d22a9`, and waits are p50 / p99. P1 to P7 held in every run, and no good block was rejected.

@@ -1,5 +1,7 @@
 # An independent attack on protocol 3
 
+Date: 2027-01-06 · Kind: review · Crate: ledger · Status: stands
+
 By a model that wrote none of its rules. It read the ledger, the planner and the lottery, ported the prototype review's attacks, and added new ones.
 
 The runs are of `cargo run --release -p lattice-testnet --example cartel --` with the options shown. Unless they say otherwise there are 900 validators, 300 liars,

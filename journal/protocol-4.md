@@ -1,5 +1,7 @@
 # Protocol 4
 
+Date: 2027-01-07 · Kind: decision · Crate: ledger · Status: stands
+
 Several bugs lay in what the ledger computes: disputes that ran out of time, liars who went free, the door's places, a reference that a third could move. A quorum has signed
 protocol 3's results, so mending any of them needs a new protocol. All went into one.
 

@@ -1,5 +1,7 @@
 # Provable work
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 **The problem.** In a trial launch, one validator of seven executed nothing for 60 blocks and got no flag. Undisputed verdicts hold no reports, so no proof showed who had worked.
 The flag for false readings also missed a third that read every block at 15% of its time, and called a machine that is slower than its probe the same as a liar.
 

@@ -1,5 +1,7 @@
 # `client.py` gave a traceback at a proxy's error page
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** two testers (models that wrote none of the code): the first with a mock proxy's 502, the second by reading that a 503 would do the same.
 
 **Cause.** The client read every refusal as a node's JSON. The first fix excepted two status codes, and so missed the rest.

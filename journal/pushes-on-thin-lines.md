@@ -1,5 +1,7 @@
 # Pushed moves kept a network on thin lines standing still
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in the [fix for missed moves](missed-moves.md). Four validators on uplinks of 48 to 80 kbit/s had all moved, and all knew it. After a cut of 15 s healed, they made at most one height in 93 s, in four runs of four. Before that fix they took 1 to 11 s.
 
 **Cause.** While its log stood still, a mover pushed ten datagrams a second to any peer. That is 85 kbit/s, so the pushes crowded out the votes that would have stopped them.

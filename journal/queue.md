@@ -1,5 +1,7 @@
 # Draining a backlog
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: replaced
+
 ## Problem
 
 Protocol 1 refused blocks while the lanes were full, and the client waited: up to 104 s in `overload --validators 200`.

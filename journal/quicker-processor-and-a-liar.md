@@ -1,5 +1,7 @@
 # Among four, a quicker processor and a liar got an overlong block accepted
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), as a lead: since objections need company, slower processors might fail to object. A simulation showed it.
 
 **How it showed.** A liar backs a block of 4.1 s, and one honest machine runs it in 22% of that. In 9 of 40 runs the block was accepted, with no validator down.

@@ -1,5 +1,7 @@
 # The rates and the envelope of 0.3.0
 
+Date: 2027-01-08 · Kind: measurement · Crate: testnet · Status: stands
+
 The manual had these until 0.5.0, which has not been swept to its breaking points at 900 validators.
 
 ## The highest rates

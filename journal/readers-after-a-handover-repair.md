@@ -1,5 +1,7 @@
 # A node that stayed broken after it had repaired `handovers`
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** After 512 changes, one bit flipped in a running node's last handover. The node fetched it again within a second, but went on answering 503 for proofs,

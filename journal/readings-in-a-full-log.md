@@ -1,5 +1,7 @@
 # A full log carried each dispute twice
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a sweep of `silent-objectors` on heights of 2 s. With only 120 objectors, blocks waited 113 s, though the lanes had about 40 s of work. Figures are simulated, on seed 34.
 
 **Cause.** A crew starts before its dispute has a band, so each lane gives a reading and later a report. Leaders logged all 600 readings, where a band needs about 40.

@@ -1,5 +1,7 @@
 # Protocol 3 under faults, on real machines
 
+Date: 2027-01-06 · Kind: measurement · Crate: checker · Status: stands
+
 The last check of `lattice node` ([real-node-faults.md](real-node-faults.md)) broke P5 and P7 on slow disks, with blocks that took
 microseconds. This one has real lengths, overlong blocks, lying backers and a hot shard. Its author wrote none of the node, and took the
 promises from the docs. [The last pass](#last-pass-569fc2e) kept every promise but one: on a slow log, at twice the usual load, some blocks of [the hot shard](#a-hot-shards-backlog) were late.

@@ -1,5 +1,7 @@
 # Checking real nodes under faults
 
+Date: 2027-01-06 · Kind: measurement · Crate: checker · Status: stands
+
 The checker could record only `lattice run`, whose keys are seeded and whose scenario makes the traffic. The first check of
 `lattice node` on ten machines patched `formats.seeded_key` from a script outside the repository, so no user could repeat it.
 `python -m checker load` is that script, made part of the checker.

@@ -1,5 +1,7 @@
 # Protocol 3 on 900 real processes
 
+Date: 2027-01-06 · Kind: measurement · Crate: testnet · Status: stands
+
 The simulator says that protocol 3 halves the wait. These runs ask whether that holds for real processes on one host, where
 all 900 share 32 vCPUs and each checks every signature. [The manual](../docs/performance.md) has the summary.
 

@@ -1,5 +1,7 @@
 # The signing record's copies lie in two blocks
 
+Date: 2027-01-08 · Kind: decision · Crate: store · Status: stands
+
 **Problem.** Both copies lay in one 4,096-byte block and went out in one write. A drive that tears its physical sector in a power cut loses both, and a
 bare quorum then waits for an operator. A review of our assumptions about dependencies found it, by argument. The fault simulation had never torn the
 record. [An earlier entry](unreadable-record-sector.md) had met the shared block, and guessed that two blocks would double each vote's sync.

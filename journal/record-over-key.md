@@ -1,5 +1,7 @@
 # The signing record was written over the secret key
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** The record is `v.key.1234abcd.signed`, so tab completion stops at `v.key`. With that as `--signing-record`, `node` logged a damaged record, overwrote the key and became healthy. `trust` also took another validator's record.

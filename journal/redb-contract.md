@@ -1,5 +1,7 @@
 # `Sealed` keeps redb's contract
 
+Date: 2027-01-08 · Kind: decision · Crate: store · Status: stands
+
 **Problem.** redb demands of a backend that new space read as zeros, and may write at any offset. `Sealed` failed such a read as damage, and panicked on a write inside a page.
 Version 5.0.1 does neither, but any 5.x was allowed, and a program that embeds a node has its own lock file. A review of redb's source found it.
 

@@ -1,5 +1,7 @@
 # A third that lies about its speed from the start
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 In `cold-start-cartel` the fastest third claims to be three times slower. The reference was then 1.5 times too slow, and 61 good blocks

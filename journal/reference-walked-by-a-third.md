@@ -1,5 +1,7 @@
 # A third could walk an unpinned reference
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** the simulator (`unpinned`, and `cold-start-cartel` without a pin). A 5 s block was accepted, or good ones were refused.
 
 **Cause.** The reference followed the median of all probes at 2% an hour. A third that claims to be slow, and waits out its claims, puts that median at the honest machines' upper quartile.

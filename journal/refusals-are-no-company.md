@@ -1,5 +1,7 @@
 # Refusals are no company for an approval
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 Found by a tester (a model that wrote none of the code), on four nodes of `wasm-chain`. Only one had the SHA extensions. It read a
 hashing block at 0.95 s, and the rest at about 3 s. They refused, it vouched, a checker timed out, and it lost its whole stake.
 No one had lied.

@@ -1,5 +1,7 @@
 # Liars could use up a voter's refusals on another block
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code), by reading the code.
 
 **How it showed.** It has not been seen in a run. After 12 refusals for one height, a voter signed any batch, even one that rejected a good block for want of answers that it left out.

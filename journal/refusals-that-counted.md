@@ -1,5 +1,7 @@
 # A follower refused a report that counted
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). One of a follower's two validators lost its peers for a second. A report on a new block got 404 `unknown-block`, and yet opened a dispute and slashed its author, in 4 of 4 runs. Another tester found that a paused upstream held receipts for 6 s.
 
 **Cause.** An answer that "may change" won over the other's, and `unknown-block` was one. Writing out all pairs showed more: silence and errors were dropped, so any refusal passed alone, though the silent upstream may have taken the request.

@@ -1,5 +1,7 @@
 # A report was refused, and then counted
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** two testers (models that wrote none of the code), each alone. It needs no fault.
 
 ## How it showed

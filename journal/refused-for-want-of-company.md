@@ -1,5 +1,7 @@
 # Two honest lanes of a bare quorum refused a good block
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: replaced
+
 **Found by** the `fault-seeds` check, on seed 414. It was a regression in protocol 4's lanes.
 
 **How it showed.** Of four validators one was paused, and a liar objected before the backing. The good block was `refused`, so the objection never opened a dispute and the liar was not benched.

@@ -1,5 +1,7 @@
 # One rule for rejoining
 
+Date: 2027-01-07 · Kind: decision · Crate: ordering · Status: replaced
+
 [A later change](stopped-quorums.md) replaced the doubt that a rollback casts, and narrowed the limit.
 
 ## Problem

@@ -1,5 +1,7 @@
 # One hung `release` stopped all releases
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** One call hung on two of four validators. The same data in a new slot got no fetch and no pass, and was rejected after 301 s. Nothing was logged, and nothing more was released.

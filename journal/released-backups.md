@@ -1,5 +1,7 @@
 # Backups of earlier releases passed for intact
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** the authors, who kept it as a limit. A tester (a model that wrote none of the code) showed it, and another found a second way: a backup of the data folder alone, made by 0.3.0 just after the upgrade.
 
 **How it showed.** Three of four were restored while the fourth was down, and replaced a verdict.

@@ -1,5 +1,7 @@
 # A folder of an earlier release did not start without its journals
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a reviewer (a model), by argument. It showed on real processes, with folders of 0.2.0 and 0.3.0.
 
 **How it showed.** Both journals were deleted before the first start on this release. The node exited with 3: "data holds a `index.redb` that no node wrote".

@@ -1,5 +1,7 @@
 # A repair held up votes
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 ## How it showed

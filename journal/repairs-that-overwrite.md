@@ -1,5 +1,7 @@
 # A repair that overwrote sound verdicts
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code), and in a third form by the test written for the fix.
 
 **How it showed.** A node lost `tree` and `verdicts`, and was killed before it had committed its first page of repairs. From then on two runs of

@@ -1,5 +1,7 @@
 # Replays and moved hosts
 
+Date: 2027-01-06 · Kind: bug · Crate: link · Status: stands
+
 ## Replays
 
 The link remembered the last 7,000 tags. An older replay was harmless as a message, but was charged to its honest

@@ -1,5 +1,7 @@
 # A report that had counted was not listed yet
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), as a lead: `/v1/reports` lacked a report that had just got its 200, in 2 of 44 reads of one run.
 
 **Cause.** A receipt waits until the height is shown. The list of reports is filled by another task, from an announcement that follows.

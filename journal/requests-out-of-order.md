@@ -1,5 +1,7 @@
 # Good blocks were rejected when a later fetch was served first
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes with no fault.
 
 | | How it showed | Cause | Outcome |

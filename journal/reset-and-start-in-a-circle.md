@@ -1,5 +1,7 @@
 # The node said to reset, and `reset` said to start the node
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 6 of 7 runs.
 
 **How it showed.** A validator was down on 0.5.0 while the others upgraded and continued the network. Only 0.5.0's `reset` would take its folder, and that deletes the verdicts.

@@ -1,5 +1,7 @@
 # Wiped nodes began the log again beside nodes that were reset
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Two of four lost their disks, two ran `reset`, and all started on the old genesis. Within 4 s they answered 404 for a final verdict, and a rival passed `lattice verify`. `reset` had said that the node would wait.
 
 **Cause.** A reset node knew that the network was not new, and kept that to itself: it answered as any node in doubt. The wiped ones heard all four, none with a height, and began the log. The reset ones then followed them.

@@ -1,5 +1,7 @@
 # `reset` deleted another seat's data folder
 
+Date: 2027-01-09 · Kind: decision · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real nodes of `9accc8ae`. A newcomer who waited for her seat ran `reset` with her own
 key and the leaver's `--data`. Its verdicts and journals were gone. `node --join` wrote into such a folder too, and `init` took one under a
 continued genesis file.

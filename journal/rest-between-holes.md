@@ -1,5 +1,7 @@
 # A slow disk rested for 40 s between two short writes
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** fault seed 107, once a trial of [another fix](restored-before-a-move.md) had changed its timing.
 
 **How it showed.** With syncs of 2 s, a wiped node voted again, and 71 s later still served none of the old verdicts. The run failed as `no progress`.

@@ -1,5 +1,7 @@
 # Hanging shards made the other shards' blocks late
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes with one down, and a machine 2.2 times slow. **It is mended only in part.**
 
 **How it showed.** Three shards sent a hanging block every 6 s. In 2 of 4 runs good blocks of other shards missed their minute, by up to 20 s. The slow lane hung for 9.4 s of every 12.

@@ -1,5 +1,7 @@
 # A restart after a failed switch halted the log
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A switch among four failed, since a ready node had died, and 0.5.0 went on with three. One of them restarted with `--previous`, took its files, and drew a second after it. No verdict came in 130 s.

@@ -1,5 +1,7 @@
 # A restart on an early release halts its upgrade (open)
 
+Date: 2027-01-08 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** One of four was down, and the rest upgraded from 0.2.0 or 0.1.0 in turn, on their own files. While the log paused, one was restarted on the old release. All three then ran 0.4.0, and waited for the fourth or for `trust`.

@@ -1,5 +1,7 @@
 # Nodes that went back to before a move stopped listening too soon
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `1ab411e`. It was found again on real nodes on `2a7074d`.
 
 **How it showed.** One of four validators moved, and a block got its verdict. The other three were killed, and came straight back from snapshots taken before the move.

@@ -1,5 +1,7 @@
 # Checks that could not see a breach
 
+Date: 2027-01-07 · Kind: review · Crate: ci · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code), on `35b2179`.
 
 | Check | What it hid | Now | What then failed |

@@ -1,5 +1,7 @@
 # Restoring the checks of the fourth review
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 [The review](fourth-review-of-the-checks-for-0.6.0.md) named six looser checks. The first three stay expected failures, since only a new fix would restore them in full.
 
 | | Change | Result |

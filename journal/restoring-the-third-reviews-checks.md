@@ -1,5 +1,7 @@
 # Restoring the checks of the third review
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 [The review](third-review-of-the-checks-for-0.6.0.md) named six looser checks. All are restored. Two then fail, and are expected to.
 
 | | Restored | Result |

@@ -1,5 +1,7 @@
 # Verifiers took forgeries: retired keys, and bytes moved between fields
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** two testers (models that wrote none of the code).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A stolen key kept its say after it was replaced
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A thief had two of six keys. One handover replaced them and added three lying seats. Two vouches before it and three after accepted an invalid block. With objections in place of vouches, four plain reports made a quorum, and two honest validators lost all their stake.

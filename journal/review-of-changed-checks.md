@@ -1,5 +1,7 @@
 # Review of changed checks
 
+Date: 2027-01-07 · Kind: review · Crate: ci · Status: stands
+
 A model that wrote none of the changes read every existing check that was changed or removed in `35b2179..9fd8baa`. It built and ran nothing.
 "Unlisted" means that the authors' own lists did not name the change. Of the new tests, it read only those that replace old ones or share a file with them.
 

@@ -1,5 +1,7 @@
 # A review of the checks that changed with resizing
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 A tester (a model that wrote none of the code) read the changes to existing tests, audits, fault checks, scenarios and CI checks since d5e4cc4b. It found them from the diff, and then compared them with their authors' lists.
 It asked of each whether a fault that failed before could pass now. The judgements come from reading, and no bug was planted to confirm them.
 

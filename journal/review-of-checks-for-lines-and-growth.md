@@ -1,5 +1,7 @@
 # Review of the checks that changed with lines, shards and followers
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 A fault test may be replaced only by one as strict. A model that wrote none of the code read every change to an existing test, audit, fault plan and CI check
 from commit `046531a7` on. It found them from the diff, and by comparing the names of all Rust tests before and after. The judgements come from reading: no test was run with a bug planted.
 The same model then read the [canvass](canvass.md), and had earlier [tried the new work on real processes](#runs-on-real-processes).

@@ -1,5 +1,7 @@
 # Review of the fault simulation's changes
 
+Date: 2027-01-08 · Kind: review · Crate: faultsim · Status: stands
+
 The reviewer was a model that wrote none of the change. It read `crates/faultsim`'s checks, endings and tests, the moved tests and the two CI checks, from 37eef3b to fcbfff2.
 It ran nothing for this review, and did not read the draws in `plan/disasters.rs`.
 

@@ -1,5 +1,7 @@
 # Review of folder labels, `init`, `trust` and the record's two blocks
 
+Date: 2027-01-08 · Kind: review · Crate: store · Status: stands
+
 **Reviewer:** a model that wrote none of the change. **Commit:** `6ad17f81`, against `37eef3be`. Everything here was read, and nothing was run for it. The drills' and other harnesses' calls of `init` were not read.
 
 ## Changed tests

@@ -1,5 +1,7 @@
 # Review: the pace of seats, proposals, and the clients' fixes
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 **Reviewer:** a model that wrote none of the change. It read the difference from `37eef3b` to `66797d3c` in governance, the key proof, `src/changes`, `submit`, the client and the event stream, and ran nothing.
 
 ## Tests that were changed or deleted

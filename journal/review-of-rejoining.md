@@ -1,5 +1,7 @@
 # Review of the hold and of anchors
 
+Date: 2027-01-08 · Kind: review · Crate: ordering · Status: stands
+
 The reviewer is a model that wrote none of the change, and that owns the fault simulation. It read `0bd7d9cf` against `37eef3be`: `ordering/src/overlay`, `node/src/histories.rs`,
 `protocol`'s anchors, `lattice genesis --continue` and `docs/recovery.md`. What the simulation found is in [drawing disasters](drawing-disasters.md). The findings below were read, not run.
 

@@ -1,5 +1,7 @@
 # Review of both audits' changes in 0.5.0
 
+Date: 2027-01-09 · Kind: review · Crate: checker · Status: stands
+
 The reviewer is a model that wrote none of them. It read `git diff 37eef3b 9accc8ae` for `checker/checks` and `crates/testnet/src/audit`, without the tests.
 
 | Change | Judgement |

@@ -1,5 +1,7 @@
 # Review of the checks for 0.5.0
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 When a fault test fails, the system is to be fixed. A test that is itself wrong is replaced by one as strict. A reviewer
 (a model that wrote none of the code) held each check that changed after `89e8937d` to that rule, and read the risky
 changes to the product. It worked from the diff and by arithmetic, and built and ran none of the code.

@@ -1,5 +1,7 @@
 # Review of the tests and checks that changed in 0.6.0
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read the changes to existing tests, audits and checks in
 `git diff 9accc8ae 2125b221`. It built and ran nothing, so the restorations are untried. Ten changes are looser.
 

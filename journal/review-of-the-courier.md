@@ -1,5 +1,7 @@
 # Review of the courier, the record's handovers and the leavers
 
+Date: 2027-01-08 · Kind: review · Crate: node · Status: stands
+
 **Reviewed** by reading, by a model that wrote none of the change: `37eef3be` to `3511d297`, in `node/src/courier*`, `leavers.rs`, `node/leaving.rs`, `seat.rs` and `store/src/handovers*`. Nothing was run for it.
 
 ## Changed tests

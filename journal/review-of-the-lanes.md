@@ -1,5 +1,7 @@
 # Review of the lanes, the planner and the author under protocol 5
 
+Date: 2027-01-08 · Kind: review · Crate: execution · Status: stands
+
 The reviewer is a model that wrote none of the change, apart from two mends that are left out here: running on in an agreed band, and signing once the upgrade is notarized.
 It read the difference from 37eef3be to 0bd7d9cf in `crates/execution`, `crates/planner`, and the node's author and outbox. It ran the first two crates' tests.
 

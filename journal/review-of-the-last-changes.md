@@ -1,5 +1,7 @@
 # Review of the last changes to protocol 5 and recovery
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 A model that wrote none of the changes read them at `b18fc317`, and ran nothing.
 
 | Change | Finding |

@@ -1,5 +1,7 @@
 # Review of protocol 5's ledger
 
+Date: 2027-01-08 · Kind: review · Crate: ledger · Status: stands
+
 A model that wrote none of the change read `crates/ledger`, its tests, and the tests of the API, the pages and `examples/wasm_chain`, at 971327d8 against 37eef3be.
 It ran nothing for this review. Its simulated attacks on the same ledger are in `liars-under-bands.md`.
 

@@ -1,5 +1,7 @@
 # Review of the simulated liars and both audits under protocol 5
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 The reviewer is a model that wrote none of the change. It read `git diff 37eef3b ba54f90` for `checker/`, the audit, the tests and the conduct in `crates/testnet`, and ran nothing.
 It did not read the examples, the client, the steward or the scenario parser.
 

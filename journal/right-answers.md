@@ -1,5 +1,7 @@
 # Judging verdicts against the truth
 
+Date: 2027-01-06 · Kind: decision · Crate: testnet · Status: stands
+
 Release 0.1.0 printed `promises=held` on runs that rejected hundreds of good blocks, because P1 to P6 say only that a
 verdict follows from its reports. P7 says that it is right. I wrote the audit and the checker from P7's words before
 the new rules existed, and wrote none of those rules. All figures are from `lattice sweep`, on 900 validators unless stated.

@@ -1,5 +1,7 @@
 # The right verdict whatever a third does
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## Problem
 
 Inside the fault budget, commit `8a24b84` rejected hundreds of good blocks and accepted overlong ones, while its audit

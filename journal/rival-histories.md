@@ -1,5 +1,7 @@
 # What a node does when it sees a fork
 
+Date: 2027-01-06 · Kind: bug · Crate: node · Status: stands
+
 ## The problem
 
 After three of four operators wiped their data, the fourth installed a snapshot of their new history on top of its own

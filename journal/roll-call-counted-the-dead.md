@@ -1,5 +1,7 @@
 # A roll call counted dead nodes, and a vacating halted the log
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** One motion vacated a seat and gave another to a newcomer, who then died. With 3 of the 5 who stayed up, it passed, and the log stood still. New keys that no node held did the same, as did a report that a client posted for a dead node.

@@ -1,5 +1,7 @@
 # Knowing how many validators are up
 
+Date: 2027-01-06 · Kind: bug · Crate: ordering · Status: stands
+
 With 10 of 30 validators dead, the overview said "Alarms: None". The network was one loss from stopping.
 
 | Source | Why it is not the answer |

@@ -1,5 +1,7 @@
 # Fifty rolling upgrades from 0.5.0
 
+Date: 2027-01-09 · Kind: measurement · Crate: cli · Status: replaced
+
 `python -m lab.switching.rolling OLD NEW FOLDER --seeds $(seq 50)` upgrades networks of 4 to 7 real nodes under a block a second. A seed draws the operators' steps, so a run does not repeat exactly.
 Each step waits for a verdict, but switches and changes of seats go on beside the next ones. There are no disputes, cut links or lost disks.
 

@@ -1,5 +1,7 @@
 # History takes the room that is left
 
+Date: 2027-01-08 · Kind: decision · Crate: link · Status: stands
+
 Three faults were found by testers (models that wrote none of the code). All three lay mainly in how fast a node asks for pieces (`catch_up/flow.rs`).
 
 ## A fetch flooded its peers' uplinks

@@ -1,5 +1,7 @@
 # Root's commands locked the service out
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. Root's `rotate` made a key that the node could not
 read, since the old one was lent by an ACL. Root's `init` left files that the node could not write. Each halted a network.
 

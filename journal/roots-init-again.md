@@ -1,5 +1,7 @@
 # What root's `init` left in a service's way
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in the fix that gave root's files away.
 
 | How it showed | Cause | Fix | Test |

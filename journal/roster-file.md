@@ -1,5 +1,7 @@
 # The roster file
 
+Date: 2027-01-08 · Kind: decision · Crate: cli · Status: stands
+
 **The problem.** Every change of the set needed two-thirds of the operators to run `approve`. A chain that elects each day cannot ask that of 600 people, and a key that could elect by itself would be trusted above the validators.
 So each node reads its own chain node's result, and signs for it.
 

@@ -1,5 +1,7 @@
 # A change of stake by hand swallowed a roster's payment
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** A roster listed a deposit of 500,000 as number 0. A motion by hand for 7 passed first. The deposit was never made, and every node said `matched`.

@@ -1,5 +1,7 @@
 # Rosters that stalled in silence
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** two testers and a reviewer (models that wrote none of the code). In each case the status said only `pending`, or ignored the whole file.
 
 1. Three of four nodes followed a roster, and each had an unrelated motion open. A deposit was never proposed, and could have waited 30 days.

@@ -1,5 +1,7 @@
 # Five causes of late verdicts that stay open
 
+Date: 2027-01-09 · Kind: measurement · Crate: faultsim · Status: stands
+
 Each was traced in the fault simulation. Its test fails outright, and not as expected, if a block waits 180 s or the log stands still for 60 s.
 
 | Test | Wait | Where the time goes | Outcome |

@@ -1,5 +1,7 @@
 # Review of protocol 2's rules
 
+Date: 2027-01-06 · Kind: review · Crate: ledger · Status: stands
+
 A model that wrote none of the rules searched them for wrong verdicts and free attacks, from 3a656a0 on. It read the
 ledger, the rules, the planner and the lane's checks, reasoned first, and then tried to prove each guess.
 

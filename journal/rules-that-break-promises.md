@@ -1,5 +1,7 @@
 # Rules that `genesis` took could break the promises
 
+Date: 2027-01-07 · Kind: bug · Crate: protocol · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`, and in part by a reviewer.
 
 | Rules | How it showed | Cause | Fix |

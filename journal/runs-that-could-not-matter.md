@@ -1,5 +1,7 @@
 # The slowest lane ran blocks that were lost already
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** the `fault-seeds` check. Seeds 214 and 10000023 were late, at 63 and 65 s, and 214 [had passed before](idle-after-an-outage.md#what-stays-late).
 
 **How it showed.** Of four validators one gave no answers, so every block of a backlog needed the slowest lane. In 214 its first runs alone took 52 s.

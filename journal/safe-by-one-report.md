@@ -1,5 +1,7 @@
 # Witnesses who could not be slashed waited for one more report
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** `drawn_rules.rs`, on seed 57: four validators, a `slash_factor` of 6 and a window of 18 s. A bad block's dispute ended in `no-quorum` with everyone up.
 
 **Cause.** The checker stopped at `overrun` and objected. The two witnesses finished the block, at 6.2 and 9.0 s. Since [a voice with no upper end is no company](refusals-are-no-company.md), neither had any, and their second runs outlasted the window.

@@ -1,5 +1,7 @@
 # Rules that cannot keep the promises
 
+Date: 2027-01-06 · Kind: decision · Crate: protocol · Status: stands
+
 A motion with `window=35ms` passed without a word, and any objection then rejected a good block. With `slash_factor=1.1`, 42 of 120
 honest validators were slashed. A warning would be read by one operator of hundreds, so such rules are refused, in a motion and in a
 new genesis. Released genesis files open as before. A motion that was open at the upgrade gets no further approval if it fails the checks.

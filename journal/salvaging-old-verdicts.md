@@ -1,5 +1,7 @@
 # One lost verdict kept all others from coming back
 
+Date: 2027-01-09 · Kind: decision · Crate: store · Status: stands
+
 **Found by** two testers (models that wrote none of the code), and by an earlier fix's own test.
 
 - All four nodes lost `verdicts` and `tree`. A backup with 200 of the 220 verdicts restored none that could be served, and new ones had no proofs.

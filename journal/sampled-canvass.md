@@ -1,5 +1,7 @@
 # A canvass that costs each voter the same in any network
 
+Date: 2027-01-08 · Kind: decision · Crate: node · Status: stands
+
 ## The problem
 
 In [a canvass](canvass.md) every voter asked every missing validator three times. Among 900 that is up to 2.4 million questions, and as many answers and echoes. [It filled a host](chaos-on-900.md) after a power cut.

@@ -1,5 +1,7 @@
 # Testing on many machines
 
+Date: 2027-01-05 · Kind: measurement · Crate: testnet · Status: stands
+
 The results are in [protocol-1-figures.md](protocol-1-figures.md#many-machines). This is how the tests were shaped, and what they found.
 
 ## What load to compare across sizes

@@ -1,5 +1,7 @@
 # Scenarios and audits for a set that changes
 
+Date: 2027-01-08 · Kind: decision · Crate: testnet · Status: stands
+
 **The problem.** The harness took one number for the count of machines, the range of ids and the base of the quorum, and both audits used the genesis file's quorum throughout.
 
 ## What `validators` means in a scenario

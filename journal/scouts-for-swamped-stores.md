@@ -1,5 +1,7 @@
 # A swamped store looked like one that hangs, and the reverse
 
+Date: 2027-01-09 · Kind: decision · Crate: execution · Status: undone
+
 The fix below was [undone](#why-it-was-undone). [Turns at a store](turns-at-a-store.md) has the one that stayed.
 
 **Found by** a sweep of stores in log time, and by a tester (a model that wrote none of the code) on real nodes.

@@ -1,5 +1,7 @@
 # New containers lost every seal, and the network waited
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 3 times of 3. It came with [the seal](missing-stamp.md); 0.3.0 went on.
 
 **How it showed.** Each record was a single mounted file, or was named through a link that each deploy made anew. After all containers were made anew, every node called its record a copy.

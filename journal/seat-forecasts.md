@@ -1,5 +1,7 @@
 # The wait for an undisputed block
 
+Date: 2027-01-06 · Kind: decision · Crate: planner · Status: replaced
+
 Simulated p99 from submission, over two seeds, with heights of 450 ms unless it says otherwise.
 
 ## Where the time went

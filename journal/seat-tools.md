@@ -1,5 +1,7 @@
 # What operators touch when seats change hands
 
+Date: 2027-01-06 · Kind: decision · Crate: cli · Status: stands
+
 The ledger and the node could change a committee. This is about the commands, files and routes round that. Figures are from a draft of `394be30`
 (a release build without LTO, on a loaded 32-vCPU host) unless they say otherwise.
 

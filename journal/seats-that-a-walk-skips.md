@@ -1,5 +1,7 @@
 # A censor's skip list left blocks without seats
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a sweep of the cartel, as good blocks of 0.8 s that took up to two minutes beside a censoring third on heights of 2 s. [Five settings were tried](late-after-the-door.md#censors-at-heavy-load), and the age of skip lists got the blame.
 
 **How it showed.** I printed the oldest blocks' orders with each position's answer and duty. On one seed a dozen blocks stayed open for 150 s while newer ones closed, and no lane had a seat for them. Both of their lists were censors', and named the honest.

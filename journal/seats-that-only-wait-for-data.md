@@ -1,5 +1,7 @@
 # Shards without data made the others late
 
+Date: 2027-01-09 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes.
 
 **How it showed.** 30 of 40 shards had no data from their first block on. The others' blocks of 2 ms waited 78 s after 160 s of load, though every lane was idle. Simulated for 200 s, they waited 94 s.

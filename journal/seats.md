@@ -1,5 +1,7 @@
 # Seats change hands
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 The genesis file fixed every key, address and rule for good. A leaked key could not be retired, and after 300 slashes

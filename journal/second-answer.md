@@ -1,5 +1,7 @@
 # Commands believed a second answer because a first was current
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 Found by a tester (a model that wrote none of the code). Behind a balancer with one cut-off node:
 
 | Command | What it said | Cause | Fix |

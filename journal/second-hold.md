@@ -1,5 +1,7 @@
 # A late node's handover started the hold again
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Only the leader had an era's last finalization when the power
 failed, and it booted 31 s after the rest. A tiny block took 62 s.
 

@@ -1,5 +1,7 @@
 # A second restore deleted the mark of a copy
 
+Date: 2027-01-08 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 4 of 4 runs. **It is open.**
 
 **How it showed.** Three of four were restored from backups of 0.1.0. Each first start was killed in its sync of the journal, and the restore was run again with `rsync -rc --delete`. They then signed a rival to a final verdict.

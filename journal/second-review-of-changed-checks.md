@@ -1,5 +1,7 @@
 # Second review of changed checks
 
+Date: 2027-01-07 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the code) read the existing checks that changed in `9fd8baa..3b572a9`, outside `crates/frozen`. It built and ran nothing.
 
 ## Looser without need

@@ -1,5 +1,7 @@
 # Second review of the tests and checks that changed in 0.6.0
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read the changes to existing tests, audits and checks in
 `git diff 2125b221 e6d42b70`, which follows [the first review](review-of-the-checks-for-0.6.0.md). It built and ran nothing,
 so the restorations are untried. Ten changes are looser. The first five change the limit, timing or excuses of a check that

@@ -1,5 +1,7 @@
 # `submit` ignored a second shard
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** reading. With a genesis file of one shard, a key that had gained a second went on sending to shard 0, and was not asked for `--shard`.
 
 **Cause and fix.** Such a file counted as settling the shard. The command now reads the node's handovers before it sends the block. Our first try asked a current node before making the block, and a test

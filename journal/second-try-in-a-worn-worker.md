@@ -1,5 +1,7 @@
 # With several lanes, a second try ran in an equally worn worker
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes with two lanes each.
 
 **How it showed.** Workers leaked 40 MB a block. A good block that needed 1.5 GB was rejected after 0.9 s, or after 32 s if the executor returned an error and started in 28 s.

@@ -1,5 +1,7 @@
 # Seed 614: a node on slow disks showed verdicts two seconds late
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** the check `fault-seeds`: a wait of 60.4 s, after a hold, with syncs of 400 ms.
 
 **Cause.** The slowest lane of a bare quorum was busy throughout, so the block was final after 58.1 s. One node then showed it

@@ -1,5 +1,7 @@
 # Two fault seeds missed their minute
 
+Date: 2027-01-08 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** the check `fault-seeds`, after [a fix for other seeds](objectors-beside-the-benched.md). Their plans and limits are unchanged.
 
 ## 10000069: 68.5 s

@@ -1,5 +1,7 @@
 # Fault seeds that failed after the changes to lanes and disputes
 
+Date: 2027-01-07 · Kind: bug · Crate: faultsim · Status: stands
+
 **Found by** the `fault-seeds` check.
 
 | Seed | Failure | State |

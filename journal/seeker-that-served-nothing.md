@@ -1,5 +1,7 @@
 # A node that had lost its key's handover served none of the earlier ones
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** Of three running nodes, two had damage in the first handover. The third had it in the second, which names its key, so it stayed in `find_seat`. Each handover had a sound copy, and nothing was final in 65 s.

@@ -1,5 +1,7 @@
 # A verdict was served before any folder showed its batch to count
 
+Date: 2027-01-09 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. The power failed just after a verdict was served.
 All folders survived and no signing record did. `genesis --continue` dropped the verdict, in 3 of 3 runs.
 

@@ -1,5 +1,7 @@
 # The sets between two sets
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 ## The find
 
 A tester (a model that wrote none of the code) ran eight real validators, of which two lied. One handover added two seats, and gave an honest operator's seat to a newcomer who lied too.

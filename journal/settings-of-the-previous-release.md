@@ -1,5 +1,7 @@
 # The previous release's settings and errors
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 Testers (models that wrote none of the code) found the first four on real processes. I found the last while mending the first.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A page for each shard
 
+Date: 2027-01-08 · Kind: decision · Crate: api · Status: stands
+
 ## The problem
 
 Whoever runs a shard had no view of it: no waits, no list of its verdicts, and a search for "shard 3" found nothing. The overview's grid came from memory.

@@ -1,5 +1,7 @@
 # Sharing cores in the simulator
 
+Date: 2027-01-08 · Kind: decision · Crate: testnet · Status: stands
+
 ## The problem
 
 On a quiet 32-core host, `wan-900` waited twice as long as simulated. The summary's new breakdown showed why. The host was 72% busy, and each node's loop ran for 25 ms a second but waited 280 ms for a core.

@@ -1,5 +1,7 @@
 # Sharing the work of disputes
 
+Date: 2027-01-05 · Kind: decision · Crate: ledger · Status: stands
+
 ## The problem
 
 With the plain rules the simulator punished 1 of 117 runaway blocks in `storm` and 14 of 19 bad blocks in `steady`.

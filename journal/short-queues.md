@@ -1,5 +1,7 @@
 # Thin lines with short queues
 
+Date: 2027-01-06 · Kind: bug · Crate: link · Status: stands
+
 On ten machines with 1 Mbit/s each, a round trip of 500 ms and 3% loss, 20 honest validators made no height for 110 s, while they sent only 4 to 8 kB/s.
 The fault simulation had thin lines, but with a queue of 200 ms and next to no load. With a queue of 50 ms, which holds five datagrams, it stood still too.
 

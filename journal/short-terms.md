@@ -1,5 +1,7 @@
 # Short terms while a skip list ages
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 When a quarter of the machines die, every block walks past them until a skip list names them, and a list counts only once it is 20 terms old. At the target that took about 40 s, in which the lanes carried under nine-tenths of their load.

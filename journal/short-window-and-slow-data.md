@@ -1,5 +1,7 @@
 # Under a short window, one objection cut the wait for data short
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading.
 
 **How it showed.** In a test of the ledger. A block whose data was still on its way was rejected as `no-quorum`. Without the objection it would have been accepted.

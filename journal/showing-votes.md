@@ -1,5 +1,7 @@
 # What clients see of votes
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 Under protocol 5 a routine block has no reports at all, only readings. Several views were built on reports, and would have gone blank or turned false.
 
 | View | Options | Chosen, and why |

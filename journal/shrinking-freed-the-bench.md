@@ -1,5 +1,7 @@
 # A smaller set released a liar without stake, in silence
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** Two of six were slashed to zero. After another seat was vacated, one of them was off the bench, and there was no alarm.

@@ -1,5 +1,7 @@
 # Signatures: where the CPU goes
 
+Date: 2027-01-05 · Kind: decision · Crate: protocol · Status: stands
+
 ## Problem
 
 Every validator checks every signature, so on one host each check is paid 900 times. The first 900-process run

@@ -1,5 +1,7 @@
 # A lane signed against the only evidence
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on seven real nodes of the wasm example.
 
 **How it showed.** A validator with the SHA extensions vouched with 133 ms after a peer had logged 434 ms. One false objection took its whole stake. With four-fifths of its core stolen,

@@ -1,5 +1,7 @@
 # A child that had fallen silent was never replaced
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** reading the logs of the [seeded rolling upgrades](rolling-upgrades.md).
 
 **How it showed.** Of six nodes, four had upgraded by plain restarts, and two of those were down. The last two came back with `--previous`, and no verdict came.

@@ -1,5 +1,7 @@
 # A stream stayed open on a node that had lost its seat
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** A validator was replaced as the guide says. A client that streamed from its node got 1 of 48 verdicts and then only keep-alives, so it never resumed elsewhere: 2 of 2.

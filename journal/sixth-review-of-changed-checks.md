@@ -1,5 +1,7 @@
 # Sixth review of changed checks
 
+Date: 2027-01-08 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read every test, mock, fixture and page that changed in `2d077b5..0071831`, where [the fifth review](fifth-review-of-changed-checks.md) ended.
 No CI script, audit, scenario or stored fixture changed, and no fault test's limits, timing, workload or seed. Unlike the fifth, it took no fixes out.
 

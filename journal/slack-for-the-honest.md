@@ -1,5 +1,7 @@
 # A forging third could still get an honest validator slashed
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the `calibration` and `cartel` simulations. This continues [witnesses-lean.md](witnesses-lean.md). All figures are simulated, with 900 noisy validators. The commands are in `docs/calibration.md`.
 
 ## Causes

@@ -1,5 +1,7 @@
 # A lane that was busy for 12 s let lying backers keep their stake
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a model's reading of the dispute's waits against those of a lane.
 
 **How it showed.** Liars are part of a dispute's quorum, so slashing them takes the last honest reports. If those lanes were busy or restarting for over 12 s, the dispute closed without them. The bad block was rejected, and its backers only benched.

@@ -1,5 +1,7 @@
 # Executors whose work is done in another process
 
+Date: 2027-01-08 · Kind: decision · Crate: execution · Status: replaced
+
 ## The problem
 
 A tester (a model that wrote none of the code) made `advance` and `probe` call a virtual machine over a Unix socket. Four nodes accepted blocks of 5 to 8.5 s, signed as 3 to 5 ms, and `status` showed nothing.

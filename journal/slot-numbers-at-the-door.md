@@ -1,5 +1,7 @@
 # Slot numbers decided who got in
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four healthy real nodes. A second tester showed the stray slot.
 
 | Producer | Before | After |

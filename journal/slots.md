@@ -1,5 +1,7 @@
 # Slots after a stolen key
 
+Date: 2027-01-06 · Kind: bug · Crate: ledger · Status: stands
+
 The ledger remembered a shard's 128 highest slots and refused all lower ones. A stolen or buggy key that signed the 129 highest left
 the shard dead for good, even under a new key. No slot may get a second verdict, and the state must stay small.
 

@@ -1,5 +1,7 @@
 # Saying why a block is slow, in real time
 
+Date: 2027-01-06 · Kind: bug · Crate: api · Status: stands
+
 ## The problem
 
 In a browser, an undisputed block of 33 s showed "0 reports, and a quorum is 27", though it needs no quorum. A dispute with its quorum showed nothing for 28 s. One that lasted 89 s

@@ -1,5 +1,7 @@
 # Disputes misjudged validators that waited for data
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** With a store that took 22 s, one false objector got several good blocks rejected and was never benched. Such a dispute also closed at 28 s, while two honest validators were 4 s from their data. And in an idle network, a bad block with three lying backers and an objection was refused with no dispute.

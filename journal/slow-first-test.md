@@ -1,5 +1,7 @@
 # A new network rejected its first good blocks
 
+Date: 2027-01-06 · Kind: bug · Crate: ledger · Status: stands
+
 Real-process tests failed in two runs of CI out of three. The first good blocks waited 20 s, and were rejected as `unavailable`. I guessed that a crowded host had made every lane too noisy, and wrote that down. It was wrong:
 the built-in workload hardly feels its neighbours, and all lanes of a network failed together.
 

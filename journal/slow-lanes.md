@@ -1,5 +1,7 @@
 # When every lane is slower than its ratio says
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 [On real machines](the-target-on-machines.md), `large-calm` missed the minute with 61 to 68 runs a block, where 44 were planned. Lanes there got only part of a core. A ratio measures CPU time, so the forecast did not know.

@@ -1,5 +1,7 @@
 # Two small faults of commands
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 of 2 times each. Both have since been mended: see [the first](submit-after-a-move.md) and [the second](explain-on-a-leaver.md).
 
 | Steps | Effect | Cause |

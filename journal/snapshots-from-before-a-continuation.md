@@ -1,5 +1,7 @@
 # Snapshots from before a continuation replaced verdicts
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** A network was continued without loss. Three of four machines then went back to older disk snapshots, with the old genesis file.

@@ -1,5 +1,7 @@
 # Nodes with the old genesis file went on beside a continued network
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), and left open in [two](snapshots-from-before-a-continuation.md) [entries](anchor-that-ends-in-a-draft.md).
 
 **How it showed.** Three of four came back with the old file, on snapshots that reach the anchor or only the start of its last draft. They went on beside a running witness,

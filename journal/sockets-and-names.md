@@ -1,5 +1,7 @@
 # Four faults at the socket
 
+Date: 2027-01-08 · Kind: bug · Crate: link · Status: stands
+
 A tester (a model that wrote none of the code) found the first two on real network namespaces. A review of our assumptions about libraries found the others.
 
 ## A port that is forwarded late

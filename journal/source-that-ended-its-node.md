@@ -1,5 +1,7 @@
 # One block's data ended every node
 
+Date: 2027-01-09 · Kind: decision · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with a data source written from the manual.
 
 **How it showed.** `fetch` checked data on a helper thread, which panicked. All four nodes exited, and again after each restart: 156 exits and no verdict in 100 s.

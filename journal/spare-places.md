@@ -1,5 +1,7 @@
 # A busy shard outran its eight places
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), and left [when the door was mended](overtaken-hot-shard.md#the-second-row-stays-late). A block holds a place for three heights, so at 3.8 s eight places carry 0.7 blocks a second, with the lanes idle.
 
 | Option | |

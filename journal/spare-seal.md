@@ -1,5 +1,7 @@
 # A spare seal put a node in doubt at every start
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2.
 
 **How it showed.** The record's volume was full during one start, so [the seal](missing-stamp.md) went into the data folder. That folder was later moved by a copy. From then on every start called the record a copy, even after `trust`.

@@ -1,5 +1,7 @@
 # A quarter of the voters rest in each view
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 BLS was 38% of a node's protocol CPU ([the budget](budget-of-a-node.md)). All 900 validators signed, synced and sent two votes a height, and the leader threw

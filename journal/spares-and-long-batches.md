@@ -1,5 +1,7 @@
 # Spares leave long batches to the voters
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 `cheap-storm` on 900 processes took 28 and 18 s against a goal of 10 and 6, on a full host ([the budget](budget-of-a-node.md), which also describes the hosts Zen 3 and Zen 5).

@@ -1,5 +1,7 @@
 # A change of speed in mid-block made a 4 s block read as 0 ms
 
+Date: 2027-01-09 · Kind: decision · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`. Ten honest machines were each throttled fivefold
 about half of the time, and 12 of 12 blocks of 4 s were accepted.
 

@@ -1,5 +1,7 @@
 # Speeds that flicker were misread both ways
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code). Four machines were throttled fivefold for 250 ms of every 400, and up to 8 of 24 good
 blocks were rejected. [The cap on the discount for noise](speed-changes-in-mid-block.md) had exposed it.
 

@@ -1,5 +1,7 @@
 # A command showed a motion as it was before what it had sent
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a model, by reading, while it mended [a like mistake](second-answer.md).
 
 **How it showed.** Against a scripted proxy whose next node lags, `approve` had its approval confirmed and then printed "1 of 3 approvals" in place of 2. `send` shares that code.

@@ -1,5 +1,7 @@
 # Stale positions passed after a continuation
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Two clones of one `Client` paged two shards. After a continuation one read again from the anchor, and the other then missed two verdicts without an error. So did
 a reader that failed over with `Client::at`.
 

@@ -1,5 +1,7 @@
 # `rotate` and `move` left a stale `.pub` file
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), for `rotate`. Looking for the same mistake found `move`, and `propose --address` on the proposer's own seat.
 
 **How it showed.** A fresh start takes a new genesis, which is made of public files. After a rotation it seated the retired key: the node exited, or ran on a key that may have been stolen. After a move it named the old address.

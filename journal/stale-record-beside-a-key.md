@@ -1,5 +1,7 @@
 # An upgrade took an old record for the live one
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2.
 
 **How it showed.** Under 0.3.0, validators had named their keys directly, and later through links. After the upgrade all four found themselves rolled back, and waited for `trust`.

@@ -1,5 +1,7 @@
 # Blocks that no one answers while lanes stand idle
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 In both cases below, nothing in the plan moved the block on before the safety net (W9), at an age of 35 s.
 
 ## The plan counted on the dead

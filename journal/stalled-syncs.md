@@ -1,5 +1,7 @@
 # One stalled sync stretched every timeout by three times its length
 
+Date: 2027-01-07 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `35b2179`.
 
 **How it showed.** One node of four was paused for 50 s inside `fdatasync`, and then the leader died. Three healthy nodes took 160 s for a block.

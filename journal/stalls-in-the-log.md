@@ -1,5 +1,7 @@
 # Stalls in the log, and the wait before logging
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 ## The problem
 
 In a trial launch, three halts of 14 s and one of 70 s left no line on a surviving node. `lattice explain` gave 0.5 s for a block whose producer had waited 14 s.

@@ -1,5 +1,7 @@
 # A node without data started with the wrong one of its key files
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. An operator who returned with a new key started
 as the leaver whose retired key lay beside it. Another, whose rotation a continuation had given up, waited for good for
 the given-up key to get a seat.

@@ -1,5 +1,7 @@
 # The `checker` check failed on a machine with no cores to spare
 
+Date: 2027-01-08 · Kind: bug · Crate: checker · Status: stands
+
 **Found by** the check `checker`, once, on `34d7174`. Its 13 real nodes gave right verdicts, but 44 were late, by up to 46 s.
 
 **Cause.** Other builds and networks shared the machine, and the load average was near 100 on 32 cores. `lattice run` sizes its blocks by the cores that it sees, and chose a share of 1.

@@ -1,5 +1,7 @@
 # An old disk beside a lost record replaced a verdict
 
+Date: 2027-01-07 · Kind: decision · Crate: ordering · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), 6 times of 6 on real processes. The test below then found more of its kind.
 
 **How it showed.** Of four, one lagged and one was down. One went back to an old folder, and one had its record deleted, copied or wiped. The three decided a slot again.

@@ -1,5 +1,7 @@
 # A hand-written journal, and verdicts outside the database
 
+Date: 2027-01-05 · Kind: decision · Crate: store · Status: stands
+
 ## The problem
 
 A node syncs about four times a second, on the path of every vote, and 900 nodes share one disk in

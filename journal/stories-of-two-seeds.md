@@ -1,5 +1,7 @@
 # The stories of seeds 40020641 and 40021034
 
+Date: 2027-01-09 · Kind: bug · Crate: faultsim · Status: stands
+
 Both [failed in 0.5.0](last-sweep-0.5.0.md), and later passed only because timing had changed. A reviewer traced them.
 
 ## 40020641: the check was wrong

@@ -1,5 +1,7 @@
 # When to stop waiting for reports
 
+Date: 2027-01-05 · Kind: decision · Crate: ledger · Status: stands
+
 ## Stragglers against liars caught
 
 Once no missing report can change what happens to a backer or objector, waiting longer only catches witnesses who

@@ -1,5 +1,7 @@
 # A block whose data some lacked waited five minutes
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** the `cartel` example, with `--starved 300 --escape silence --seats silent`.
 
 **How it showed.** A valid block is backed. A sixth to a third of the validators lack its data, and another third is down or silent. Approvals reach no margin, and those who cannot run it are not more than can lie.

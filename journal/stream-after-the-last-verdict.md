@@ -1,5 +1,7 @@
 # A cut-off node never refused a stream that resumed after its last verdict
 
+Date: 2027-01-08 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A client that had read every verdict resumed on a cut-off node, and got 1,179 empty streams with status 200 in 10 s. It was promised a 503, on which it would have changed node.
 
 **Cause.** Each verdict has three places: its dispute, itself and its alarm. A verdict's id points at the third, so the cursor counted as one verdict behind, and the node skipped the checks for a stall and a fork.

@@ -1,5 +1,7 @@
 # A stuck lane among four cost good blocks
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** [an earlier fix's review](bare-quorum-one-pass.md), which took it for a case that no rule can mend.
 
 **How it showed.** Of four validators, one is down and one votes in the log but answers no block. Blocks waited for either, and were rejected as `unchecked` after five minutes.

@@ -1,5 +1,7 @@
 # A repeated `submit` logged a second block after its key had moved
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A key submits slot 7 on shard 0, and a motion moves it to shard 1. The same command then took shard 1's slot 7 for good, though `submit --help` calls a repeat safe.
 
 **Cause.** Without `--shard`, the command chose the shard that the key has now. It looked at former shards only if the key had none.

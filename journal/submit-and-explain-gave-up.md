@@ -1,5 +1,7 @@
 # `submit` and `explain` failed where they could have answered
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** testers (models that wrote none of the code).
 
 | What showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # `submit` logged a second block while it looked for its first
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). A key moves from shard 0 to 1, and later back. Of 13 commands repeated around that handover, 2 logged a second block on shard 0 and exited 0.
 Another exited 2 with "now produces for shards [0]". It took no fault and no proxy.
 

@@ -1,5 +1,7 @@
 # `submit` took two minutes behind a hung backend
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), with nginx before two validators, of which one was paused. The verdict came after 107 s, and the command ended after 122 s, with a `--timeout` of 90 s.
 
 **Cause.** `submit` makes eight requests in a row. The proxy gave each first to the paused node, which cost 15 s. Each stage also began the timeout anew.

@@ -1,5 +1,7 @@
 # `submit` took the genesis file's word for a key's shards
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). The genesis gives a key two shards, and a motion takes one away. `submit` still exited 2 with "produces for shards [0, 1]".
 
 **Cause.** The command presumed a shard from the genesis, and mended that guess case by case. It asked a node first only if the genesis gave the key none.

@@ -1,5 +1,7 @@
 # A repeated `submit --shard` failed after its key had moved
 
+Date: 2027-01-07 · Kind: bug · Crate: cli · Status: stands
+
 Found by a tester (a model that wrote none of the code). A key got shard 0 by a motion and then moved to shard 1. Repeating
 `submit --shard 0` exited 2, though its block was accepted.
 

@@ -1,5 +1,7 @@
 # A sudden flood denied a working checker its dispute
 
+Date: 2027-01-09 · Kind: decision · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 **How it showed.** A third each objected to a good block at the same moment, and withheld nothing. One logged timeout opened no dispute.
 Its block was accepted and no one was slashed. That happened in 2 of 2 runs among 36 validators and 2 of 3 among 21, and in none of 7 before [D1's limit](objecting-third.md).

@@ -1,5 +1,7 @@
 # A lane was sure of itself after an upgrade that it had missed
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the `cartel` simulation at `--percent 37`, which no earlier sweep had used at length. At a `slash_factor` of 2 it slashed an honest validator in seeds 5 and 16 of the first 36.
 Seed 16's approval was 2.22 times under the honest median, so [the wider default](slack-for-the-honest.md) would not have been enough.
 

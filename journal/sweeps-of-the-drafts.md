@@ -1,5 +1,7 @@
 # What was swept after the drafts
 
+Date: 2027-01-09 · Kind: measurement · Crate: ordering · Status: stands
+
 The host was crowded, so several sweeps were cut short. No one build ran them all.
 
 | Seeds from | The first drafts | With the later fixes of the hold |

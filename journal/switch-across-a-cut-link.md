@@ -1,5 +1,7 @@
 # One cut link split a switch
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes.
 
 **How it showed.** Three of four were ready, and two of them reached each other only through others. The third heard both and switched, while they fell back. A verdict took 96 s.

@@ -1,5 +1,7 @@
 # The last block of a backlog could need half a minute more
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** tracing [the late fault seeds](idle-after-an-outage.md). Door and lanes served a backlog in order, as if a block were done with its last run. Two kinds are not.
 
 | Block | After its runs | Seed |

@@ -1,5 +1,7 @@
 # An outside test of bands and recovery
 
+Date: 2027-01-08 · Kind: review · Crate: docs · Status: stands
+
 A tester (a model that wrote none of the code) had 35 minutes to break protocol 5 and the new rules of recovery on real `lattice node` processes.
 It tested 644b44c7, and ran each find's steps again after its fix. The last build was of 94c173f3.
 

@@ -1,5 +1,7 @@
 # An outside test of followers, switching and narrow lines
 
+Date: 2027-01-08 · Kind: review · Crate: docs · Status: stands
+
 A tester (a model that wrote none of the code) had an hour to break d5e4cc4b on real processes, beside the released 0.4.0. It read the docs and
 then the code, and ran the mended finds again on a0d4a77f. What this entry calls open was open on that commit.
 

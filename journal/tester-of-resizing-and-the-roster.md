@@ -1,5 +1,7 @@
 # An outside test of resizing, the roster file and the speed work
 
+Date: 2027-01-08 · Kind: review · Crate: docs · Status: stands
+
 A tester (a model that wrote none of the code) read the new rules against the promises, and then ran real nodes. Protocol 5 was about to become final, so the ledger came first.
 Its client recorded every request and answer, and compared every node's verdicts with the first that any had served.
 It worked out each dispute's set, and R1 to R3, from the handovers with code of its own. Proofs went through `lattice verify`, and a few through the Python client.

@@ -1,5 +1,7 @@
 # Hold back finality after a cold start, not work
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 **Problem.** A quorum that comes back from snapshots of one moment cannot tell that from a power cut. Only a witness can, and it had 3 s to get through.
 Each tester's find added a *sign* that stretched that to 20 s: an unreadable datagram, a peer's word that it had had a sign, two-thirds having moved, a lock that
 no one could check. The README still had four rows of witnesses that came too late, and one row of verdicts that the signs made late (72 s).

@@ -1,5 +1,7 @@
 # The signing record's volume filled with no warning
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 0.5.0. Two of four nodes kept their records on a second
 volume, as the manual advises. It filled, their status stayed clean, and both stopped at the next handover.
 

@@ -1,5 +1,7 @@
 # Release 0.5.0 on many machines
 
+Date: 2027-01-08 · Kind: measurement · Crate: testnet · Status: stands
+
 ## The question
 
 One host cannot run the large network, and [the last two runs](the-target-on-machines.md) on many machines disagreed. `large-peak` took 32 s on 114 hosts and 53 s on 103, with another build, seed and length.

@@ -1,5 +1,7 @@
 # Where the slowest blocks wait
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 On 900 processes `realistic` took 6.6 / 3.9 s against a goal of 7 / 3.5, and `peak-failure` 17.2 / 10.0 against 15 / 6. A pair is the p99 wait in seconds of disputed / undisputed blocks.

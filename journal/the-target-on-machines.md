@@ -1,5 +1,7 @@
 # The target on many machines
 
+Date: 2027-01-08 · Kind: measurement · Crate: testnet · Status: stands
+
 ## Question
 
 Do 1,023 real validators carry 57 blocks a second on uplinks of 100 Mbit/s at three sites, and does [the simulator](lines-in-the-simulator.md) foretell their waits?

@@ -1,5 +1,7 @@
 # Forty validators stall on thin lines
 
+Date: 2027-01-07 · Kind: bug · Crate: ordering · Status: stands
+
 The fault simulation found it: with 1 Mbit/s, a queue of 25 ms and a round trip of 160 ms, 40 honest validators stopped making heights. With 20 there were standstills of 10 to 20 s.
 [The last entry](short-queues.md) guessed that a burst needed more than a round trip of the line. A trace of every message and every dropped datagram showed that this was one of three causes.
 

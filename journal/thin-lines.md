@@ -1,5 +1,7 @@
 # Short queues drop whole messages
 
+Date: 2027-01-06 · Kind: bug · Crate: ordering · Status: stands
+
 The fault simulation's test of 1 Mbit/s lines with a 50 ms queue failed after a change to the lane that sends nothing in that test. It had been passing by luck: eight seeds all had standstills of 10 to 19 s, and
 with a queue of 25 ms all eight missed P5.
 

@@ -1,5 +1,7 @@
 # What the slowest fault seeds wait for
 
+Date: 2027-01-08 · Kind: bug · Crate: faultsim · Status: stands
+
 **The problem.** Seed 15000023 was late, by 0.26 s when it was found and by 12.8 s when we traced it. Four seeds in CI had 1 to 2 s to spare. Three soaks of real nodes had missed the minute after outages in a row.
 
 All five have heights of 3 to 4 s.

@@ -1,5 +1,7 @@
 # Third review of changed checks
 
+Date: 2027-01-07 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the code) read the existing checks that changed in `86d7852..d287ead`, and the restorations in `48dc28e`. It built and ran nothing.
 No fault test had its seed, workload or time limit eased, except as listed here.
 

@@ -1,5 +1,7 @@
 # Third review of the tests and checks that changed in 0.6.0
 
+Date: 2027-01-09 · Kind: review · Crate: ci · Status: stands
+
 A reviewer (a model that wrote none of the changes) read the changes to existing tests, audits and checks in
 `git diff ff871985 21bd2a95`, which follows [the second review](second-review-of-the-checks-for-0.6.0.md). It built and ran
 nothing, so the restorations are untried. Six changes are looser, one promise is weaker, and three of the six new rows under

@@ -1,5 +1,7 @@
 # Three tools that failed wrongly
 
+Date: 2027-01-09 · Kind: bug · Crate: pages · Status: stands
+
 **Found by** testers (models that wrote none of the code), on `9accc8ae`. Each test was seen to fail without its fix.
 
 **The outside checker called P5 broken when a shard was retired.** It counted every block that it had sent, also those that rightly got 422. A block is now

@@ -1,5 +1,7 @@
 # A block near twice the limit waited five minutes
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a reviewer, in 3 of 6,000 drawn attacks among six validators. Those were not run again.
 
 **Cause.** Where `n = 3f`, a quorum can split into `f` for a block and `f` not for it. B4 then waits for the silent third while it is heard elsewhere, since the block may be good and the second `f` liars.

@@ -1,5 +1,7 @@
 # A node that had been away passed on blocks whose store was sound
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes with a backlog at a slow store.
 
 | How it showed | Cause |

@@ -1,5 +1,7 @@
 # A checker's timeout got no dispute
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `9accc8ae`.
 
 **How it showed.** Of 12 validators, 5 were silent, 6 found a block valid and one signed a `timeout`. The block waited 301 s and ended as `unchecked`, with no `no-quorum` alarm.

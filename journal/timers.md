@@ -1,5 +1,7 @@
 # One table of timers for each crate
 
+Date: 2027-01-06 · Kind: decision · Crate: node · Status: stands
+
 `ordering` and `node` had 79 time constants in 36 files. Two were called `RETRY`, two `FORGOTTEN_AFTER` and two `FIRST_RETRY`,
 and a bare `SECOND` stood for several unrelated waits. Nothing showed that 90, 190 and 290 ms are one, two and three ticks less 10 ms, or that a
 view's timeout must stay below a step of log time. `Node` had 34 fields.

@@ -1,5 +1,7 @@
 # A slash that only a real hour could find
 
+Date: 2027-01-05 · Kind: decision · Crate: execution · Status: stands
+
 ## The problem
 
 `upgrade-wave` had passed 100 simulated seeds, and an hour with 90 processes. Its first hour with 900 processes

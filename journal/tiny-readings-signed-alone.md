@@ -1,5 +1,7 @@
 # A tiny reading was signed alone
 
+Date: 2027-01-08 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on seven healthy nodes with the default rules.
 
 **How it showed.** A good block took 260 ms, and 29 ms on one validator whose processor suited it. That validator vouched alone, and one liar objected. The backer lost its whole stake, and the block was rejected.

@@ -1,5 +1,7 @@
 # Few checkers among many validators let a third fill a sample
 
+Date: 2027-01-09 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), by reading the code.
 
 **How it showed.** `checkers=1` among 900 was accepted, and gave a margin of 7. In the test below, a third then got a block accepted by itself within 300 tries.

@@ -1,5 +1,7 @@
 # `trust` took a record that its own data folder refutes
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** `trust_refuses_a_record_that_is_known_to_lack_votes`, which failed in two of four runs on a crowded host.
 
 **Cause,** by reading. Only a starting node compared the signing record with the certificates in its journal, and saved that the record had gone back.

@@ -1,5 +1,7 @@
 # `trust` on a container's host did nothing
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** It said that the record now counted as intact, and the network went on waiting.

@@ -1,5 +1,7 @@
 # A wait behind the node's other fetches counted as the block's time
 
+Date: 2027-01-09 · Kind: decision · Crate: execution · Status: replaced
+
 **Found by** sweeps in log time, and by testers (models that wrote none of the code). [Scouts](scouts-for-swamped-stores.md) had failed to mend it.
 
 **How it showed.** Good blocks were rejected on a store whose requests slow each other, behind a blocking client, and behind a fetch that hung under a lock.

@@ -1,5 +1,7 @@
 # A witness that knew only first addresses was cut off from the one that stayed
 
+Date: 2027-01-08 · Kind: bug · Crate: link · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), in 3 of 3 runs. **It is open.**
 
 **How it showed.** Of four, two had moved. They and a third went back to snapshots. The fourth had its record and no folder, was 1.2 s away, and could not reach the third. The three answered 404 for a final verdict, and once signed a rival.

@@ -1,5 +1,7 @@
 # Two walks against a stalling third
 
+Date: 2027-01-06 · Kind: decision · Crate: ledger · Status: replaced
+
 All figures are simulated with `--example stallers`, on 900 validators with every block at 0.8 s, unless they say otherwise.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Addresses that can never work, and keys from a pipe
 
+Date: 2027-01-08 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** testers (models that wrote none of the code).
 
 **Addresses.** `genesis` took `127.000.000.010`, which the resolver reads as octal, an address with a zero-width space, and `0.0.0.0`. The host was checked by the rules for URLs, which forgive such forms,

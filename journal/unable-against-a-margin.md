@@ -1,5 +1,7 @@
 # Liars who said that they could not run a block slowed every lane
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** `the_heaviest_good_blocks_keep_their_minute_under_censors`, which had so little slack that unrelated changes to the lane made one of its 16 seeds late.
 
 **Cause.** A silent third is soon named and left out of a lane's margin. One that answers "unable" is heard, so it stayed in, and counted against every reading. Lanes then needed three times the voices.

@@ -1,5 +1,7 @@
 # Load alone got a good block rejected as `unchecked`
 
+Date: 2027-01-07 · Kind: bug · Crate: planner · Status: stands
+
 **Found by** the audit of a simulated sweep that we ran for [floods of objections](objections-on-busy-lanes.md): 34 validators that all become eight times slower. P7 broke on 2 seeds of 24, and on 2 of 12 in release 0.3.0.
 
 **Cause.** The ledger rejects a block that has had no answer for five minutes, and nothing in the plan knew of that deadline. The safety net runs one old block in 20 s, in turns, and dozens were old.

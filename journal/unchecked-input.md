@@ -1,5 +1,7 @@
 # `explain` and `verify` vouched for what they had not checked
 
+Date: 2027-01-07 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A witness at an unknown address was not heard within one era
 
+Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real nodes, in 4 runs of 4.
 
 **How it showed.** Two of four disks went back to a snapshot, and the third node had lagged since. The witness had all its files, and was up for 20 s of the hold. But it listened at a new address,

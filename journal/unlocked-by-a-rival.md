@@ -1,5 +1,7 @@
 # A rival's certificate took a node's lock away
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** `a_rival_of_about_the_same_length_replaces_nothing`, once the simulation no longer excused the conduct of a
 node that a fork had left behind. That node voted to finalize view 175, and later notarized a batch that passed it over.
 

@@ -1,5 +1,7 @@
 # One unreadable sector of the record stopped every start
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), 2 times of 2.
 
 **Cause.** The record has two copies, each in a sector of its own, but the file was read whole.

@@ -1,5 +1,7 @@
 # A running node never read its latest handovers again
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). After two changes, one bit flipped in each node's `handovers`: the first handover on two nodes, the second on the others. No node noticed. After a joint restart nothing was final for 65 s, though each handover had two sound copies.
 
 **Causes.** The scrub read only handovers that the index lists, and up to 255 parts are not listed. And a node that had fetched a damaged handover did not read on in its own file, so the only sound copies of the next one went unused until another restart.

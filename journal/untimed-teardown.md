@@ -1,5 +1,7 @@
 # A block that looped as its run was dropped was accepted
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** The block's finalizer never ended. Each worker was ended as hung, and its lane vouched for the block all the same.

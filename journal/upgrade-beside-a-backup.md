@@ -1,5 +1,7 @@
 # An upgrade waits beside a lost folder and a backup (open)
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes, in 3 of 3 runs.
 
 **How it showed.** All four validators restart from 0.5.0 on 0.6.0. One has lost its data folder but has its signing record, and another is on a backup.

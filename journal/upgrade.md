@@ -1,5 +1,7 @@
 # Changing the rules under a running network
 
+Date: 2027-01-06 · Kind: decision · Crate: frozen · Status: stands
+
 ## The problem
 
 0.1.0 gave wrong verdicts inside the fault budget, and no rule could be mended: the protocol version was part of the

@@ -1,5 +1,7 @@
 # An upgrade in a hold of 0.5.0 hid the witness
 
+Date: 2027-01-09 · Kind: bug · Crate: ordering · Status: stands
+
 **Found by** reading, as [the drafts](drafts.md) were built. We then ran it on real processes. Three of four went back to
 snapshots on 0.5.0, held for 15 s and were upgraded. The witness had only its record, and started 10 s later. A served
 verdict was replaced.

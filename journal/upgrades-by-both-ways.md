@@ -1,5 +1,7 @@
 # Upgrades by both ways at once
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: replaced
+
 **Found by** two testers (models that wrote none of the code), on real processes. The manual allows a plain restart and `--previous`, and each assumed that all nodes had chosen the same.
 The conditions below have since given way to [one rule](one-rule-for-the-release.md).
 

@@ -1,5 +1,7 @@
 # Upgrades without a halt
 
+Date: 2027-01-08 · Kind: decision · Crate: cli · Status: replaced
+
 ## The problem
 
 Nodes of two releases refuse each other's datagrams. So the log halts from the moment that over a third have upgraded until two-thirds have.

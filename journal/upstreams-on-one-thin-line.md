@@ -1,5 +1,7 @@
 # Three upstreams starved each other on a thin line
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). At 400 kbit/s a new follower with three upstreams had no verdict after 200 s. With one upstream it was ready in 40 s.
 
 **Cause.** It asks all upstreams for the same page of 1 MiB, and dropped each answer after 30 s. It then asked each twice at once, so six copies shared the line.

@@ -1,5 +1,7 @@
 # Verdicts that were notarized in a hold
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: replaced
+
 **Found by** a tester (a model that wrote none of the code), on real processes of `046531a7`.
 
 Our models gave the witness a finalization or a lock. But a hold notarizes over a hundred batches with neither, and one finalization then serves them all. The tester let the witness go down, or be cut off,

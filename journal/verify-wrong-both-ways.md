@@ -1,5 +1,7 @@
 # `verify` refused true pages, and passed a file that lacked one
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** testers (models that wrote none of the code). After 2,064 changes, the manual's own pipe into `verify` said NOT PROVED. By the code, a missing page went unnoticed.
 
 **Cause.** Past 2,048 parts a proof carries no handovers, and `verify` took "I lack the keys" for "it is false". Gaps were sought only within a page.

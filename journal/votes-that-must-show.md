@@ -1,5 +1,7 @@
 # A lie in a reading must show
 
+Date: 2027-01-08 · Kind: decision · Crate: ledger · Status: stands
+
 A reading stakes nothing, so a third can vote against every good block and for every bad one. That cannot reach a margin, but it should not go unseen.
 The hard part is the other direction: a producer can make every block 1.4 s long, and half of the honest are then on the losing side.
 

@@ -1,5 +1,7 @@
 # The wait from submission
 
+Date: 2027-01-06 · Kind: decision · Crate: testnet · Status: stands
+
 ## Problem
 
 Release 0.1.0's headline, 2.8 s, counted from a dispute's opening, on the one block length that suited head starts. On `mixed` a client

@@ -1,5 +1,7 @@
 # A wait for data is no slow machine
 
+Date: 2027-01-08 · Kind: decision · Crate: planner · Status: stands
+
 ## The problem
 
 With data on demand, a validator that is asked to run a block may first have to fetch it. Nothing in the log says so, and the planner reads only the log.

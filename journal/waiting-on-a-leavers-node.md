@@ -1,5 +1,7 @@
 # `pending --wait` timed out on a leaver's node
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a tester (a model that wrote none of the code).
 
 **How it showed.** The command waited for a motion that gave its own node's seat away. The change came into force, and the command ran on until its timeout.

@@ -1,5 +1,7 @@
 # A lane's waits outlasted the ledger's deadlines
 
+Date: 2027-01-07 · Kind: bug · Crate: testnet · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real nodes.
 
 **How it showed.** Liars who backed an invalid block kept their stake in 3 of 24 new networks of seven. With a `back_limit` of 5.5 s, an invalid block's verdict took up to 69 s.

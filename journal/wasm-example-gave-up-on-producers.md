@@ -1,5 +1,7 @@
 # The wasm example gave up on sound producers
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** two testers (models that wrote none of the code). Each got good blocks rejected as `unavailable`.
 
 | How it showed | Cause | Fix | Test, which failed before |

@@ -1,5 +1,7 @@
 # What the fixes of 0.6.0 cost on 900 processes
 
+Date: 2027-01-09 · Kind: measurement · Crate: testnet · Status: stands
+
 `realistic` waits no longer than on 0.5.0. In `peak-failure` the median undisputed p99 rose from 6.0 to 6.5 s, inside 0.5.0's range, and one bad block of 237 went unpunished. Protocol CPU rose by about 1%.
 
 ## Method

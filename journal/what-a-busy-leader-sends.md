@@ -1,5 +1,7 @@
 # Most datagrams were not the log's
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The problem
 
 On 900 processes of one host, heights took 0.25 s in a calm and 1 to 4 s once a fifth had died and returned. On 48 machines, uplinks dropped 3.6 million datagrams.

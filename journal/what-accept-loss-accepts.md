@@ -1,5 +1,7 @@
 # `--accept-loss` turned off every check
 
+Date: 2027-01-09 · Kind: bug · Crate: cli · Status: stands
+
 **Found by** a reviewer (a model that wrote none of the code). One node that does not answer makes an operator give that flag. It then also gave up a network that was alive, or what a better folder had, and did not say so.
 
 **Fix.** The nodes in `--ask` are watched with the flag too. It still refuses while one goes on, or is a validator with a greater height, unless the log has forked. It prints each doubt that it overrides.

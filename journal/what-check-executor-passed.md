@@ -1,5 +1,7 @@
 # `check-executor` passed executors that hurt a network
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** two testers (models that wrote none of the code). The last two rows were [known](check-executor.md).
 
 | It passed | Cause | Now |

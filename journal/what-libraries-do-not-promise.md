@@ -1,5 +1,7 @@
 # Five assumptions about libraries
 
+Date: 2027-01-09 · Kind: bug · Crate: api · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), who read the libraries' sources and then showed each on real processes.
 
 | What showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # What the log adds when machines die and return
 
+Date: 2027-01-08 · Kind: decision · Crate: ordering · Status: stands
+
 ## The question
 
 [On 103 machines](the-target-on-machines.md) `large-peak` took 52.7 / 19.7 s, and an earlier build on 114 took 32.0 / 17.0. The suspects were a quicker calm pace and the canvass. I split the recorded heights of the later run by time. Cells are rough means in milliseconds.

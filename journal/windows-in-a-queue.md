@@ -1,5 +1,7 @@
 # A dispute's window ran out while it waited for lanes
 
+Date: 2027-01-07 · Kind: bug · Crate: ledger · Status: stands
+
 **Found by** a run of `objector-flood` on 900 processes, by sweeps of `silent-objectors`, and by a tester (a model that wrote none of the code) on 34 nodes short of CPU.
 [The planner's loan](objections-on-busy-lanes.md) mended the first. This is what it left.
 

@@ -1,5 +1,7 @@
 # A wiped quorum began the log again
 
+Date: 2027-01-07 · Kind: bug · Crate: store · Status: stands
+
 **Found by** the authors, who kept it as a limit for nodes that hear from no other. A tester (a model that wrote none of the code) showed that it also happened with an intact node up and 1.2 s away.
 
 **How it showed.** Three of four were rebuilt from their keys. They answered 404 for a final verdict and made a rival. The fourth ended `forked`.

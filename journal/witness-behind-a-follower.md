@@ -1,5 +1,7 @@
 # A follower behind a follower was no witness
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code). Four validators and a follower went back to snapshots together. A second follower, whose only upstream was the first, stayed up. The verdict that it had served was replaced after 30 s, in 3 of 3 runs.
 
 **Cause.** A follower showed its proof only to validators, and answered `/v1/proofs` with 501. Reading that code showed a second gap: it testified only to an upstream that it called `lagging`. One that answered `/v1/history` with `damaged`, `busy` or `rate-limited` was `down`, and was shown nothing. Clients can cause the last two.

@@ -1,5 +1,7 @@
 # A follower behind a node without a seat was no witness
 
+Date: 2027-01-09 · Kind: bug · Crate: follower · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes. A follower's only upstream was an added
 validator. All went back to before it had its seat, and the follower's verdict was replaced.
 

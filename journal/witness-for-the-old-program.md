@@ -1,5 +1,7 @@
 # Nodes that went back to the old program could hear no witness
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** reading, and listed with no test. A snapshot from before an upgrade brings back the old program too. We ran it
 on real processes: three of four went back to 0.5.0, and the upgraded witness started 15 s later. A served verdict was
 replaced, both after a switch and after a plain restart on the new release.

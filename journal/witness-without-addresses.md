@@ -1,5 +1,7 @@
 # A witness knew no address of those that went back
 
+Date: 2027-01-08 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on `aed5faa`.
 
 **How it showed.** Three of four validators had moved, and went back to snapshots from after that. The fourth was up, 1.2 s away, with its record and no folder. They replaced a verdict in 4 of 4 runs, and in none at 0.8 s.

@@ -1,5 +1,7 @@
 # A witness without handovers is heeded again
 
+Date: 2027-01-08 · Kind: bug · Crate: store · Status: stands
+
 **Problem.** [The second copy of the handovers](handovers-beside-the-record.md) replaced the proof of a later era by `f + 1` votes. A witness that had lost both copies could then stop no one, though release 0.4.0
 kept those verdicts. That was taken for two separate losses. But a record that is mounted as a lone file has no second copy, and there one lost folder was enough.
 

@@ -1,5 +1,7 @@
 # Forgers could still get a witness slashed
 
+Date: 2027-01-07 · Kind: bug · Crate: execution · Status: replaced
+
 **Found by** the `calibration` simulation of forging at half the true time, which came within 1.04 of a slash in 14 runs. This continues [leaning-between-camps.md](leaning-between-camps.md). All figures are simulated, with 900 noisy validators.
 
 ## Measuring a rare slash

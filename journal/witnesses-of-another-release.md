@@ -1,5 +1,7 @@
 # Testimony passed between releases in one direction only
 
+Date: 2027-01-09 · Kind: bug · Crate: node · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on real processes. In each case three of four went back to
 snapshots, and replaced a served verdict beside a running witness.
 

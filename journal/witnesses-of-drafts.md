@@ -1,5 +1,7 @@
 # Witnesses that hold no real certificate
 
+Date: 2027-01-09 · Kind: decision · Crate: ordering · Status: stands
+
 A witness may have only marks, or a draft that the others made final after it left. Nothing that it shows outranks the
 held line. It can only show the restored nodes their own signatures, and 0.5.0 then stopped. The prototype of the drafts
 did not always, and had taken one such story out of its tests.

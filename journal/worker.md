@@ -1,5 +1,7 @@
 # The executor in a worker process
 
+Date: 2027-01-06 · Kind: decision · Crate: execution · Status: stands
+
 ## The problem
 
 In 0.2.0 a chain's executor ran on a thread of the node. With an executor that one block could break:

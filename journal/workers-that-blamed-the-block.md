@@ -1,5 +1,7 @@
 # A full worker, or a lane without one, got good blocks rejected
 
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+
 **Found by** a tester (a model that wrote none of the code), on four real nodes.
 
 **How it showed.** An executor leaked, and returned `Err` at its memory limit. Every later block was rejected. With four lanes and one worker that could not restart, 4 or 5 of 40 good blocks were rejected.

@@ -1,5 +1,7 @@
 # A wrong address must not stop the log
 
+Date: 2027-01-06 · Kind: bug · Crate: link · Status: stands
+
 Two of four operators ran `lattice move` with a wrong port. Every node then sent to the wrong ports, no quorum formed, and moving back
 needed the log. Restarting with the true addresses in the genesis file did not help, since handovers override it. Giving a live seat
 to a newcomer that nobody could reach cost the quorum a member in the same way.
