@@ -357,7 +357,7 @@ async fn a_leaver_s_own_node_tells_a_waiting_command_that_the_seat_is_gone() {
 
 #[tokio::test]
 #[should_panic(expected = "has waited for its whole timeout")]
-async fn known_issue_a_command_that_begins_after_the_seat_has_gone_is_sent_to_another_node() {
+async fn known_issue_k28_a_command_that_begins_after_the_seat_has_gone_is_sent_to_another_node() {
     let homes = Homes::started();
     homes.decide(1).await;
     let _newcomer = Running(offer_the_last_seat(&homes).spawn().unwrap());

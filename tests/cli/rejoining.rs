@@ -62,7 +62,7 @@ async fn a_copy_stays_one_if_a_second_restore_leaves_it_the_times_of_an_original
 /// These are the very files of the test above, so no design passes both (`journal/no-forensics.md`).
 #[tokio::test]
 #[should_panic(expected = "the upgrade waits")]
-async fn known_issue_an_original_of_the_second_release_goes_on_while_a_validator_is_down() {
+async fn known_issue_k63_an_original_of_the_second_release_goes_on_while_a_validator_is_down() {
     let folder = unpack("0.2.0-killed-early.tar.gz");
     as_if_never_copied(&folder);
     assert_eq!(wait_of_three(&folder).await, None, "the upgrade waits");

@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "the round takes over a minute")]
-    fn known_issue_a_poller_of_many_shards_gets_round_a_large_network_in_a_minute() {
+    fn known_issue_k25_a_poller_of_many_shards_gets_round_a_large_network_in_a_minute() {
         assert!(in_a_minute(200, 200).0 >= 341, "the round takes over a minute");
     }
 }

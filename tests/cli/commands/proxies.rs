@@ -229,7 +229,7 @@ fn a_wait_for_a_change_does_not_stay_in_step_with_the_proxy() {
 /// One of two nodes is paused once the motion has been listed, and the other makes the change.
 #[test]
 #[should_panic(expected = "it was not done in 30s")]
-fn known_issue_nor_does_it_if_every_other_request_hangs() {
+fn known_issue_k29_nor_does_it_if_every_other_request_hangs() {
     let changes = vec![Change::Address { validator: 2, address: "127.0.0.1:1".into() }];
     let motion = Motion { validator: 3, serial: 0, changes: changes.clone() };
     let passed = json!([{"id": motion.id(), "motion": motion, "stage": "passed", "height": 64}]);

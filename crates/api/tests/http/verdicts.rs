@@ -199,7 +199,7 @@ async fn repeat_after_a_snapshot() -> (Network, Receipt) {
 
 #[tokio::test]
 #[should_panic(expected = "it is told Late")]
-async fn known_issue_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
+async fn known_issue_k55_so_it_is_on_a_node_that_caught_up_from_a_snapshot() {
     let status = repeat_after_a_snapshot().await.1.status;
     assert!(status == Outcome::Repeat, "it is told {status:?}");
 }

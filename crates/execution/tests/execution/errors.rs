@@ -285,7 +285,7 @@ fn shards_that_begin_to_hang_at_once_leave_the_others_their_minute() {
 
 #[test]
 #[should_panic(expected = "a good block is late")]
-fn known_issue_so_do_twelve_shards_that_begin_to_hang() {
+fn known_issue_k23_so_do_twelve_shards_that_begin_to_hang() {
     let wait_us = wait_behind_hangs_us(12);
     assert!(wait_us < 65 * SECOND, "it has grown worse: {wait_us}");
     assert!(wait_us < 60 * SECOND, "a good block is late");
@@ -294,7 +294,7 @@ fn known_issue_so_do_twelve_shards_that_begin_to_hang() {
 /// A shard is charged only after its own first crash.
 #[test]
 #[should_panic(expected = "a good block is late")]
-fn known_issue_crashes_on_five_shards_leave_a_sixth_its_minute_however_slowly_workers_start() {
+fn known_issue_k22_crashes_on_five_shards_leave_a_sixth_its_minute_however_slowly_workers_start() {
     const START_S: usize = 20;
     let crashes = (1..=5).map(|shard| of_shard(shard, duty(Check, shard.into(), 300_000)));
     let duties = Vec::from_iter(crashes.chain([duty(Check, 10, 300_000)]));

@@ -64,7 +64,7 @@ fn those_who_log_nothing_get_no_good_block_rejected() {
 
 #[test]
 #[should_panic(expected = "no progress")]
-fn known_issue_censors_who_win_every_term_of_a_minute_leave_it_a_verdict() {
+fn known_issue_k16_censors_who_win_every_term_of_a_minute_leave_it_a_verdict() {
     assert_right_on_slow_heights(Trick::Censor, 0..1);
 }
 
@@ -84,7 +84,7 @@ fn nor_do_those_who_leave_out_only_its_reports() {
 /// They win six terms in a row, as two of seven do from about one term in 2,000.
 #[test]
 #[should_panic(expected = "censors made verdicts late")]
-fn known_issue_censors_who_win_every_term_of_a_minute_delay_no_block() {
+fn known_issue_k16_censors_who_win_every_term_of_a_minute_delay_no_block() {
     let mut plan = Plan { may_be_late: false, ..on_slow_heights(Trick::Censor, 0) };
     plan.traffic.lasts = 40_000;
     assert!(do_liars_win_a_minute(&plan));

@@ -160,7 +160,7 @@ fn with_a_third_of_fewer_hunted_down_as_leaders() {
 /// Only luck puts faulty leaders in a row. The hunt stands in for it.
 #[test]
 #[should_panic(expected = "dead leaders in a row made verdicts late")]
-fn known_issue_ten_dead_leaders_in_a_row_on_slow_links() {
+fn known_issue_k16_ten_dead_leaders_in_a_row_on_slow_links() {
     let hunt = Fault::Hunt { leaders: 10, freezes: false, lasts: FOR_GOOD };
     let faults = vec![weather(0.01, 600, 20), hunt];
     let plan = Plan { healed: (0..31).collect(), ..struck(31, 0, faults) };

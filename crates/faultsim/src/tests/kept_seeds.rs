@@ -115,7 +115,7 @@ fn a_silent_third_and_lying_backers_on_slow_heights() {
 
 #[test]
 #[should_panic(expected = "slow disks made verdicts late")]
-fn known_issue_a_silent_third_and_a_newcomer_on_slow_disks() {
+fn known_issue_k13_a_silent_third_and_a_newcomer_on_slow_disks() {
     let faults = vec![
         (0, weather(0.0, 2, 10)),
         (35506, weather(0.01, 20, 20)),

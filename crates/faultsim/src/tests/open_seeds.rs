@@ -79,6 +79,6 @@ fn a_leader_that_is_shown_such_an_answer_resigns() {
 /// A growth needs a newcomer that starts on slow disks (`journal/rows-that-stay-late.md`).
 #[test]
 #[should_panic(expected = "a newcomer's start made verdicts late")]
-fn known_issue_seed_41000293_keeps_its_minute() {
+fn known_issue_k14_seed_41000293_keeps_its_minute() {
     assert_not_late(&Plan::new(41_000_293), "a newcomer's start");
 }

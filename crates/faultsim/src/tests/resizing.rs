@@ -111,7 +111,7 @@ fn double_signers_whose_seats_are_vacated_no_longer_count() {
 /// Four falsely backed blocks a second, across the first height at which the seats could be vacated.
 #[test]
 #[should_panic(expected = "the flood made verdicts late")]
-fn known_issue_a_flood_across_a_vacating_keeps_the_minute() {
+fn known_issue_k24_a_flood_across_a_vacating_keeps_the_minute() {
     let mut plan = through(&[&Vec::from_iter(0..7), &[0, 3, 4, 5, 6]], 1000, Vec::new());
     plan.traffic.scenario = "traffic = { work = '700ms', hot_shards = 2, hot_slot = '500ms' }
         event = [{ at = '0s', kind = 'invalid-blocks', per_minute = 240 }]"

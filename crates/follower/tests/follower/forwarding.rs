@@ -271,7 +271,7 @@ async fn an_unproved_receipt_has_status_202_and_says_what_to_do() {
 /// the block and is cut off, beside a first one that lies.
 #[tokio::test]
 #[should_panic(expected = "the refusal is not passed on")]
-async fn known_issue_a_refusal_is_passed_on_beside_an_upstream_without_an_uplink() {
+async fn known_issue_k54_a_refusal_is_passed_on_beside_an_upstream_without_an_uplink() {
     let (sound, unsure, follower) = behind_two().await;
     sound.conduct.lock().refuses = Some(ErrorCode::Refused);
     unsure.conduct.lock().refuses = Some(ErrorCode::CatchingUp);

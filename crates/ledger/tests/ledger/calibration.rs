@@ -317,7 +317,7 @@ fn a_steady_claim_to_be_faster_is_flagged_and_distance_or_a_common_cause_is_not(
 /// It takes five times as long as it claims, and holds each reading back until it is 2.4 s late.
 #[test]
 #[should_panic(expected = "it is no suspect")]
-fn known_issue_a_liar_that_poses_as_a_distant_machine_is_flagged() {
+fn known_issue_k52_a_liar_that_poses_as_a_distant_machine_is_flagged() {
     let with_a_liar = beside_distant_ones(|ms| (5 * ms).max(ms + 2400));
     assert!(with_a_liar == beside_distant_ones(|ms| ms + 2400));
     assert_eq!(suspects(&with_a_liar), [0], "it is no suspect");

@@ -470,7 +470,7 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
 /// Waiting for it would hold lanes that the other dispute needs.
 #[test]
 #[should_panic(expected = "the witness kept its stake")]
-fn known_issue_a_late_witness_that_lies_is_slashed_beside_other_disputes_too() {
+fn known_issue_k33_a_late_witness_that_lies_is_slashed_beside_other_disputes_too() {
     let slashes_beside = |others| {
         let mut net = Net::new(30, 3, 5);
         (0..others).for_each(|_| _ = net.disputed(Class::Short));

@@ -177,7 +177,7 @@ fn deadlocked(net: &mut Net) -> (BlockRef, Vec<ValidatorId>) {
 
 #[test]
 #[should_panic(expected = "no verdict within the minute")]
-fn known_issue_so_it_has_if_those_who_vouch_could_all_be_lying() {
+fn known_issue_k49_so_it_has_if_those_who_vouch_could_all_be_lying() {
     let mut net = Net::new(900, 3, 30);
     let (block, silent) = deadlocked(&mut net);
     decision_while_they_answer_others(&mut net, block, &silent);

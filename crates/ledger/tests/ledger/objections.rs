@@ -198,7 +198,7 @@ fn a_bad_blocks_dispute_that_opens_late_and_gets_no_quorum_keeps_its_minute() {
 /// The ledger counts its age from the logging, since only peers' words tell of the time before.
 #[test]
 #[should_panic(expected = "the verdict is late")]
-fn known_issue_so_it_does_after_a_wait_at_the_door() {
+fn known_issue_k17_so_it_does_after_a_wait_at_the_door() {
     const AT_THE_DOOR_MS: u64 = 6000;
     let cases = [500, 1000, 2000].into_iter().flat_map(|it| (10..45).map(move |s| (it, s)));
     let waits_ms = cases.map(|(step_ms, classed_s)| {

@@ -92,7 +92,7 @@ fn a_dispute_of_protocol_5_is_retold_rightly_or_not_for_sure() {
 /// Four read the block as bad, and the rest stay silent.
 #[test]
 #[should_panic(expected = "it is not retold for sure")]
-fn known_issue_a_dispute_of_protocol_5_is_retold_for_sure() {
+fn known_issue_k56_a_dispute_of_protocol_5_is_retold_for_sure() {
     let (net, verdict) = dispute_of_protocol_5(|block, rest| {
         rest[..4].iter().map(|&by| read(by, block, overrun())).collect()
     });

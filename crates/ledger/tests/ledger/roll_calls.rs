@@ -79,6 +79,6 @@ fn one_whom_leaders_begin_to_skip_after_its_answer_must_answer_again() {
 /// Any roll call has a last answer, and its author can die after that.
 #[test]
 #[should_panic(expected = "no quorum is left")]
-fn known_issue_a_death_just_after_the_roll_call_stops_the_vacating() {
+fn known_issue_k59_a_death_just_after_the_roll_call_stops_the_vacating() {
     assert_eq!(seats_left_if_it_is_skipped(64, false), 6, "no quorum is left");
 }

@@ -111,7 +111,7 @@ fn a_validator_is_absent_while_it_is_unheard_and_most_leaders_name_it() {
 /// Slashing it would take a dispute, which is what the bench denies it.
 #[test]
 #[should_panic(expected = "the second lie cost nothing")]
-fn known_issue_a_false_objection_from_the_bench_is_slashed() {
+fn known_issue_k32_a_false_objection_from_the_bench_is_slashed() {
     let mut net = Net::new(12, 1, 3);
     object_falsely(&mut net, 0);
     let block = net.backed_without(0);
@@ -171,7 +171,7 @@ fn slashed_after(answer: impl Fn(ValidatorId, BlockRef) -> [Entry; 2]) -> usize 
 /// No lane overruns, so none objects. Up to 2 s, P1 forbids the slash anyway.
 #[test]
 #[should_panic(expected = "they kept their stakes")]
-fn known_issue_the_backers_of_a_block_of_about_two_seconds_are_slashed() {
+fn known_issue_k34_the_backers_of_a_block_of_about_two_seconds_are_slashed() {
     let slashed = |read, ms| {
         let report = reading(Finding::Unfinished, ms);
         slashed_after(|by, block| [self::read(by, block, read), guarded(by, block, report)])
@@ -183,6 +183,6 @@ fn known_issue_the_backers_of_a_block_of_about_two_seconds_are_slashed() {
 /// Lanes pass as they would without the data, which honest backers may have had.
 #[test]
 #[should_panic(expected = "they kept their stakes")]
-fn known_issue_so_are_those_of_a_block_that_hangs_the_executor() {
+fn known_issue_k34_so_are_those_of_a_block_that_hangs_the_executor() {
     assert_eq!(slashed_after(|by, block| [unable(by, block); 2]), 3, "they kept their stakes");
 }

@@ -51,7 +51,7 @@ fn lone_liars_make_everyone_run_only_one_block_at_a_time() {
 /// Their dispute would take lanes from the other. Leaders may still ask a quorum to vote on it (W8).
 #[test]
 #[should_panic(expected = "its backers went free")]
-fn known_issue_backers_who_are_far_down_are_slashed_beside_another_dispute() {
+fn known_issue_k35_backers_who_are_far_down_are_slashed_beside_another_dispute() {
     let mut net = Net::new(150, 3, 30);
     net.disputed(Class::Short);
     let verdict = verdict_on(&mut net, 147..150, 0, timeout());

@@ -258,7 +258,7 @@ fn a_leaver_that_lied_under_protocol_5_is_slashed_if_it_still_has_its_seat() {
 /// That protocol's handover dropped its vote, and a report without one makes no backer.
 #[test]
 #[should_panic(expected = "lying backers go free")]
-fn known_issue_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
+fn known_issue_k36_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
     let free = Vec::from_iter((0..5).filter(|&liar| !is_leaver_slashed(liar, 64)));
     assert_eq!(free, [0; 0], "lying backers go free");
 }

@@ -619,6 +619,6 @@ fn forgers_on_its_own_host_keep_no_witness_out_that_shows_whose_it_is() {
 /// If each of a host's ports had a check, one host could put off every cold start for ever.
 #[test]
 #[should_panic(expected = "it is not heard")]
-fn known_issue_nor_do_they_if_its_key_is_new_to_the_others() {
+fn known_issue_k42_nor_do_they_if_its_key_is_new_to_the_others() {
     assert!(is_heard_beside_forgers(Secret::test_newcomer(0, 0)), "it is not heard");
 }

@@ -251,7 +251,7 @@ async fn so_it_does_if_they_have_gone_past_the_anchor_and_changed_a_key() {
 /// One liar and the retired keys could have made the same proof (`journal/proof-of-a-continuation.md`).
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old history goes on")]
-async fn known_issue_so_it_does_if_they_have_changed_most_keys() {
+async fn known_issue_k43_so_it_does_if_they_have_changed_most_keys() {
     assert!(!do_they_go_on_with_other_keys(3).await, "the old history goes on");
 }
 

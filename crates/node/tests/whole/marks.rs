@@ -79,6 +79,6 @@ async fn files_of_0_5_0_wait_for_a_witness_that_still_runs_that_release() {
 /// upgrade (`journal/files-that-are-not-believed-alone.md`).
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "they go on without a served verdict")]
-async fn known_issue_marks_stop_them_though_the_witness_still_runs_0_6_0() {
+async fn known_issue_k40_marks_stop_them_though_the_witness_still_runs_0_6_0() {
     assert!(!do_they_go_on(earlier_release(), false).await, "they go on without a served verdict");
 }

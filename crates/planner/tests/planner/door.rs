@@ -226,7 +226,7 @@ fn its_word_raises_no_alarm_while_every_shard_has_a_sure_place() {
 /// Nothing signed tells this from a producer whose slots fall.
 #[test]
 #[should_panic(expected = "a lie about a wait put a block back")]
-fn known_issue_a_lie_about_a_wait_puts_no_block_back() {
+fn known_issue_k30_a_lie_about_a_wait_puts_no_block_back() {
     let mut full = Full::new();
     full.offer(0, 1, 10 * SECOND);
     full.offer(1, 2, 50 * SECOND);
@@ -235,7 +235,7 @@ fn known_issue_a_lie_about_a_wait_puts_no_block_back() {
 
 #[test]
 #[should_panic(expected = "a lie about waits gave a backlog's turns to new blocks")]
-fn known_issue_a_lie_about_waits_costs_a_backlog_no_turn() {
+fn known_issue_k30_a_lie_about_waits_costs_a_backlog_no_turn() {
     let logged = logged_beside_a_liar(8);
     assert_eq!(logged.len(), 8, "a lie about waits gave a backlog's turns to new blocks");
 }

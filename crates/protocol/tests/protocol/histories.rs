@@ -118,7 +118,7 @@ fn after_a_fork_only_the_anchors_verdicts_and_later_proofs_count_in_every_later_
 /// To the verifier it looks like any proof that a client has stored, which must go on counting.
 #[test]
 #[should_panic(expected = "the rival's proof verifies")]
-fn known_issue_an_anchor_ends_a_fork_that_no_one_has_seen() {
+fn known_issue_k44_an_anchor_ends_a_fork_that_no_one_has_seen() {
     let (verdict, proof) = kept();
     let outcome = proof.verify(&continued_from_rival_of(&proof, false), &verdict);
     assert!(outcome.is_err(), "the rival's proof verifies");

@@ -222,7 +222,7 @@ fn a_rival_s_verdicts_give_way_once_the_hashes_after_them_are_back() {
 /// The archive is the same whether the backup is its own or a rival's, and a quorum has signed either.
 #[test]
 #[should_panic(expected = "it serves the other side's")]
-fn known_issue_a_rivals_short_backup_gives_no_verdict_though_no_fork_is_known() {
+fn known_issue_k45_a_rivals_short_backup_gives_no_verdict_though_no_fork_is_known() {
     let (_, archive) = without_verdicts_or_tree();
     salvage(&archive, rival_backup(|it| it.closed_us = 999), true);
     let is_own = archive.get(37).into_iter().all(|it| it == Some(verdict(37)));

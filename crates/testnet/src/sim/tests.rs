@@ -359,7 +359,7 @@ fn a_third_that_claims_lanes_which_it_lacks_delays_disputes_by_under_half() {
 
 #[test]
 #[should_panic(expected = "claimed lanes delay later disputes too")]
-fn known_issue_a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
+fn known_issue_k31_a_third_that_claims_lanes_which_it_lacks_delays_only_the_first_disputes() {
     for seed in 1..=9 {
         let [truth, lie] = ["lanes = 1", "lanes = 1, claimed_lanes = 64"]
             .map(|third| seeded_storm(seed, "lanes = 4", third, 70).whole.dispute_wait_s.unwrap());

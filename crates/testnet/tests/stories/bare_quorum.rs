@@ -43,7 +43,7 @@ fn a_lane_that_cannot_run_blocks_costs_no_good_one() {
 /// Each of the other two hears one voice, which may be a liar's copy of its own.
 #[test]
 #[should_panic(expected = "blocks missed their minute")]
-fn known_issue_nor_does_a_stuck_lane_delay_one() {
+fn known_issue_k18_nor_does_a_stuck_lane_delay_one() {
     let records = with_one_down_and("withhold");
     let is_in_time = |it: &BlockRecord| it.final_s.is_some_and(|s| s <= it.submitted_s + 60.0);
     let mut later = records.blocks.iter().filter(|it| it.submitted_s >= 150.0);

@@ -98,7 +98,7 @@ fn a_third_moves_the_reference_neither_of_a_new_network_nor_of_a_running_unpinne
 /// there the median machine really is a slower one. Only a pinned reference tells them apart.
 #[test]
 #[should_panic(expected = "a third moved the reference")]
-fn known_issue_a_third_cannot_move_a_free_reference() {
+fn known_issue_k51_a_third_cannot_move_a_free_reference() {
     let summary = run("cold-start-cartel", |scenario| {
         (scenario.pin_reference, scenario.duration) = (false, Duration::from_secs(60));
     });

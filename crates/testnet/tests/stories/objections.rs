@@ -105,7 +105,7 @@ fn right_within(longest_s: f64, scenario: Scenario, timing: Timing) -> Summary {
 /// work ends the last in much under 82 s (`journal/objecting-third.md`).
 #[test]
 #[should_panic(expected = "disputed blocks missed their minute")]
-fn known_issue_the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute() {
+fn known_issue_k10_the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minute() {
     let summary = right_within(100.0, cut_short("silent-objectors", 30), Timing::default());
     assert!(summary.whole.undisputed_wait_s.unwrap().max < 60.0, "{summary}");
     assert!(summary.promises_held, "disputed blocks missed their minute");
@@ -114,7 +114,7 @@ fn known_issue_the_blocks_that_a_third_disputes_and_then_ignores_keep_their_minu
 /// Over 290 disputes are 225 s of those lanes, and 485 s on blocks of 0.8 s.
 #[test]
 #[should_panic(expected = "disputed blocks missed their minute")]
-fn known_issue_so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow() {
+fn known_issue_k10_so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow() {
     let mut scenario = cut_short("silent-objectors", 60);
     let height_interval = Some(Duration::from_secs(2));
     let slow =
@@ -128,7 +128,7 @@ fn known_issue_so_they_do_if_they_are_the_longest_good_ones_or_heights_are_slow(
 /// 0.8 s, which is about 100 s of all lanes' time.
 #[test]
 #[should_panic(expected = "disputed blocks missed their minute")]
-fn known_issue_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports() {
+fn known_issue_k10_the_longest_good_blocks_keep_their_minute_if_a_third_objects_and_reports() {
     let mut scenario = cut_short("objector-third", 45);
     scenario.traffic.work = Duration::from_secs(2);
     let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));

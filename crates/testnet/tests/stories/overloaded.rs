@@ -12,7 +12,7 @@ use std::time::Duration;
 /// Half of the shards send nothing but runaway blocks, which no one backs.
 #[test]
 #[should_panic(expected = "the flood's own blocks were late")]
-fn known_issue_a_flood_keeps_the_minute_on_its_own_shards() {
+fn known_issue_k24_a_flood_keeps_the_minute_on_its_own_shards() {
     const FLOODING: u16 = 6;
     let text = "duration = '90s'\nnetwork = { validators = 90, shards = 12, checkers = 8 }\n\
         traffic = { hot_shards = 6, hot_slot = '2s' }";
@@ -38,7 +38,7 @@ fn known_issue_a_flood_keeps_the_minute_on_its_own_shards() {
 /// validators who will never report, and for that log P3 demands the rejection.
 #[test]
 #[should_panic(expected = "a good block ran out of its window")]
-fn known_issue_starved_lanes_lose_no_good_block_to_a_false_objection() {
+fn known_issue_k48_starved_lanes_lose_no_good_block_to_a_false_objection() {
     let text = "duration = '40s'
         network = { validators = 40, shards = 2, checkers = 8 }
         groups = { liar = { count = 1 }, starved = { count = 16 } }

@@ -126,7 +126,7 @@ fn after_a_long_outage_new_blocks_keep_their_minute_and_no_good_one_is_rejected(
 
 #[test]
 #[should_panic(expected = "the backlog missed its minute")]
-fn known_issue_the_backlog_of_a_long_outage_keeps_its_minute() {
+fn known_issue_k11_the_backlog_of_a_long_outage_keeps_its_minute() {
     let mut scenario = BuiltIn::find("long-outage").unwrap().scenario();
     scenario.resize(90).unwrap();
     let summary = Summary::of(&simulate(Plan::new(scenario), Timing::default()));

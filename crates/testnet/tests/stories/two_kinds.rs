@@ -166,6 +166,6 @@ fn nor_do_two_that_take_over_twice_the_limit() {
 /// of a good block with one liar, which P7 says must be accepted.
 #[test]
 #[should_panic(expected = "an overlong block was accepted")]
-fn known_issue_nor_do_two_quicker_processors_and_a_liar() {
+fn known_issue_k46_nor_do_two_quicker_processors_and_a_liar() {
     assert!(!accepts_an_overlong_block(1, 2, 0.27), "an overlong block was accepted");
 }

@@ -192,7 +192,7 @@ fn other_shards_keep_their_minute_however_often_and_obscurely_one_shards_data_ab
 
 #[test]
 #[should_panic(expected = "other shards are late")]
-fn known_issue_so_they_do_if_their_fetches_take_long() {
+fn known_issue_k19_so_they_do_if_their_fetches_take_long() {
     let waits_s = ABORTS.map(|harm| {
         let story = Story { shards: 2, bad_blocks: 18, harm_s: 7, fetch_s: 18, ..Story::of(harm) };
         story.play().longest_wait_s
@@ -254,7 +254,7 @@ fn nor_does_one_that_comes_after_a_long_fetch() {
 /// With a blocking client all calls are at work, so the one to blame has to end a process alone.
 #[test]
 #[should_panic(expected = "other shards are late")]
-fn known_issue_an_abort_behind_a_blocking_client_costs_no_minute_however_slow_the_source_is() {
+fn known_issue_k20_an_abort_behind_a_blocking_client_costs_no_minute_however_slow_the_source_is() {
     let story = Story { opening_s: 30, is_blocking: true, ..Story::of(Harm::Aborts) };
     let wait_s = story.play().longest_wait_s;
     assert!(wait_s < 110, "it has grown worse: {wait_s} s");
@@ -287,7 +287,7 @@ fn data_that_no_process_has_room_for_costs_only_one() {
 /// Only a block that is short in two processes shows that it is no leak.
 #[test]
 #[should_panic(expected = "other shards are late")]
-fn known_issue_so_does_data_that_is_oversized_only_for_a_moment() {
+fn known_issue_k19_so_does_data_that_is_oversized_only_for_a_moment() {
     let story =
         Story { shards: 2, bad_blocks: 18, fetch_s: 12, ..Story::of(Harm::IsOversizedAtFirst) };
     let ending = story.play();
@@ -309,7 +309,7 @@ fn a_source_that_leaks_on_each_miss_is_replaced_though_no_fetch_has_succeeded() 
 /// Replacing the process sooner would cost the other shards their fetches every 35 s.
 #[test]
 #[should_panic(expected = "it takes the lanes' cores")]
-fn known_issue_a_fetch_that_computes_for_ever_is_ended_within_a_minute() {
+fn known_issue_k21_a_fetch_that_computes_for_ever_is_ended_within_a_minute() {
     let mut errands = Errands::default();
     let ((spinner, wish), _other) = (fetch(&mut errands, 0, 0), fetch(&mut errands, 1, 0));
     errands.note_work(spinner, Some(1));

@@ -15,7 +15,7 @@ use lattice_protocol::VoteKind;
 /// whose report could save the block.
 #[test]
 #[should_panic(expected = "the hold at the era's end made verdicts late")]
-fn known_issue_a_slandered_block_keeps_its_minute_if_the_power_goes_as_an_era_ends() {
+fn known_issue_k12_a_slandered_block_keeps_its_minute_if_the_power_goes_as_an_era_ends() {
     let [before, after] = [VoteKind::Notarize, VoteKind::Finalize].map(|vote| {
         let moment = Moment::Send(Fuse::Vote(vote));
         let cut = Crash { moment, aftermath: Aftermath::PowerCut, down_for: FOR_GOOD };
@@ -63,7 +63,7 @@ fn a_slandered_block_keeps_its_minute_on_slow_disks_beside_a_silent_liar() {
 /// The slowest lane has 50 s of work, and the restart takes 13 s before any of it is logged.
 #[test]
 #[should_panic(expected = "slow disks made verdicts late")]
-fn known_issue_a_heavy_backlog_keeps_its_minute_after_a_restart_on_slow_disks() {
+fn known_issue_k13_a_heavy_backlog_keeps_its_minute_after_a_restart_on_slow_disks() {
     let [quick, slow] = [0, 1900].map(|each_sync| {
         let stops = (0..2).map(|machine| (10_000, crash(machine, Aftermath::Kill, FOR_GOOD)));
         let scenario = "traffic = { work = '2s', hot_shards = 2, hot_slot = '2500ms' }".into();

@@ -87,7 +87,7 @@ fn restart_beside_a_bare_lock() -> Story {
 
 #[test]
 #[should_panic(expected = "no progress")]
-fn known_issue_a_rivals_lock_without_its_handover_holds_up_no_restart() {
+fn known_issue_k60_a_rivals_lock_without_its_handover_holds_up_no_restart() {
     restart_beside_a_bare_lock().heal(&THREE);
 }
 
