@@ -57,3 +57,9 @@ Five of those checks failed. One of them, `whole-tests`, failed in a test on the
 All 2,374 seeds now come from one queue. They need about 10,000 s of CPU, so the sum allows 15 to 16 minutes. No full run had confirmed that when this was written, and the quick tier had not been timed.
 
 **What is left to try.** The seeds still spend about a tenth on checks of entries, proofs of keys and derivations of keys, which their nodes could share too. Five builds each compile `frozen` and `api` anew, and two of them hardly run either.
+
+## The second full run, and phases after all
+
+With one queue the run still took about 21 minutes, and two tests failed that had passed the first time, at a load of over 100. A follower's test got `catching-up`, which it gives once it has not heard its upstream for 2.5 s. It passed 24 of 24 runs just afterwards. So idle priority and kept cores do not seem to protect a real clock from a hundred other threads. Simulations now wait until the checks on the real clock have ended. That gives up more of the quarter of an hour, for a result that can be believed.
+
+The other was a test of the link's repairs, which has a virtual clock but for its fixture. By reading, that fixture takes the real time between making a link and its first echo for the round trip, which a starved thread makes long. It now uses one instant. Neither failure was reproduced.

@@ -57,9 +57,12 @@ fn start(me: ValidatorId, run: u32) -> Link {
 /// Validator 0, and two whose runs it has proven.
 fn links() -> [Link; 3] {
     let [mut us, mut first, mut second] = [0, 1, 2].map(|me| start(me, u32::MAX - 1));
+    // Or the time that a busy host takes to make the links would count as their round trip.
+    let now = Instant::now();
+    [&mut us, &mut first, &mut second].into_iter().for_each(|link| link.now = now);
     for peer in [&mut first, &mut second] {
-        prove(&mut us, peer, Instant::now());
-        prove(peer, &mut us, Instant::now());
+        prove(&mut us, peer, now);
+        prove(peer, &mut us, now);
     }
     [us, first, second]
 }
