@@ -62,4 +62,6 @@ All 2,374 seeds now come from one queue. They need about 10,000 s of CPU, so the
 
 With one queue the run still took about 21 minutes, and two tests failed that had passed the first time, at a load of over 100. A follower's test got `catching-up`, which it gives once it has not heard its upstream for 2.5 s. It passed 24 of 24 runs just afterwards. So idle priority and kept cores do not seem to protect a real clock from a hundred other threads. Simulations now wait until the checks on the real clock have ended. That gives up more of the quarter of an hour, for a result that can be believed.
 
-The other was a test of the link's repairs, which has a virtual clock but for its fixture. By reading, that fixture takes the real time between making a link and its first echo for the round trip, which a starved thread makes long. It now uses one instant. Neither failure was reproduced.
+The other was a test of the link's repairs, which has a virtual clock but for its fixture. By reading, that fixture takes the real time between making a link and its first echo for the round trip, which a starved thread makes long. It now uses one instant. That failure was not reproduced.
+
+**The guess about the follower was wrong.** Its test failed again in the third run, with no simulation beside it. It signed 120 blocks after its follower had started, on the follower's own thread, and made a whole committee for each. That took about as long as an upstream may be silent. It now signs them first. With ten copies on one core, the old test failed 9 times of 10, and the new one never. So the phases rest on less evidence than it seemed, and are worth trying without.

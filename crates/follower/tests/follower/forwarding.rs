@@ -202,9 +202,11 @@ async fn a_line_forwards_up_to_its_stated_length_and_a_longer_one_says_why_not()
 
 #[tokio::test]
 async fn one_shard_s_backlog_leaves_a_place_for_another_shard_at_the_same_address() {
+    // This takes seconds of the thread that the follower runs on, whose upstreams would look silent.
+    let backlog = Vec::from_iter((0..120).map(|slot| block(slot, 1)));
     let (one, other, follower) = behind_two().await;
     [&one, &other].iter().for_each(|it| it.conduct.lock().holds_shard = Some(0));
-    let (client, backlog) = (&follower.client, Vec::from_iter((0..120).map(|slot| block(slot, 1))));
+    let client = &follower.client;
     let mut backlog = FuturesUnordered::from_iter(backlog.iter().map(|it| client.submit_block(it)));
     assert_eq!(backlog.next().await.unwrap().unwrap_err().code(), Some(ErrorCode::Busy));
     let modest = Block { shard: 1, ..block(1, 1).message };
