@@ -87,6 +87,16 @@ pub const BUILT_IN: &[BuiltIn] = embed![
     "large-peak",
     "large-site-cut",
     "large-cartel",
+    "world-calm",
+    "world-storm",
+    "world-outage",
+    "world-third",
+    "world-host",
+    "fast-calm",
+    "fast-2000",
+    "fast-disputes",
+    "fast-crash",
+    "fast-silent",
 ];
 
 impl BuiltIn {
