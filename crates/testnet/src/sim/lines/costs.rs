@@ -31,8 +31,10 @@ pub fn entry_bytes(entry: &Entry) -> usize {
 pub const MESSAGE_US: u64 = 8;
 /// The tag and the copies of a full datagram, at each end.
 pub const DATAGRAM_US: u64 = 2;
-/// Checking an entry's signature, and applying it to the ledger and the plan.
-pub const ENTRY_US: u64 = 8;
+/// Checking one of a batch's signatures.
+const SIGNATURE_NS: u64 = 4500;
+/// Decoding an entry, and applying it to the ledger and the plan.
+const ENTRY_NS: u64 = 5400;
 /// What an empty batch costs besides.
 pub const BATCH_US: u64 = 500;
 /// Checking the leader's signature on a proposal or a piece.
@@ -44,5 +46,5 @@ pub const CERTIFICATE_US: u64 = 1300;
 pub const SYNC_US: u64 = 1000;
 
 pub fn batch_us(entries: usize) -> u64 {
-    BATCH_US + ENTRY_US * entries as u64
+    BATCH_US + (SIGNATURE_NS + ENTRY_NS) * entries as u64 / 1000
 }
