@@ -98,7 +98,10 @@ impl Observer {
     }
 
     async fn sleep_until(&self, time_s: f64) {
-        sleep(Duration::try_from_secs_f64(time_s - self.now_s()).unwrap_or_default()).await;
+        // Even an empty sleep lasts until the timer's next tick, and a late producer would never catch up.
+        if let Ok(left) = Duration::try_from_secs_f64(time_s - self.now_s()) {
+            sleep(left).await;
+        }
     }
 
     /// Those that the history's proofs hold. Later proofs need not repeat them.
