@@ -1,24 +1,23 @@
 //! What other threads can see of a node, and ask of it.
 
+mod inbox;
 mod still;
 
 use crate::{
-    Departure, Fork, Outdated, RosterState, Wait,
-    chain::Stakes,
-    horizon::Horizon,
-    petitions,
-    timers::{LONGEST_REFRESH, ROLL_CALL_LASTS},
+    Departure, Fence, Fork, Outdated, Switch, Wait, chain::Stakes, horizon::Horizon, petitions,
+    timers::LONGEST_REFRESH,
 };
+use inbox::Inbox;
 use lattice_ledger::{Admissibility, Denial, Effects, Ledger};
-use lattice_link::{Attendance, Link, Mismatch};
+use lattice_link::Mismatch;
 use lattice_protocol::{
     Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
 };
 use lattice_store::{Archive, StoredSuccession};
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeSet,
-    sync::{Arc, Mutex, MutexGuard},
+    ops::Deref,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 use tokio::{
@@ -118,9 +117,11 @@ pub(crate) enum Request {
     Petition(Plea),
 }
 
+/// From the node to other threads. It replaces the whole, and decides nothing by it.
+#[derive(Clone)]
 pub(crate) struct Published {
     pub settled: Arc<Settled>,
-    pub succession: StoredSuccession,
+    pub succession: Arc<StoredSuccession>,
     pub is_ready: bool,
     pub stats: Stats,
     pub refusal: Option<Mismatch>,
@@ -128,15 +129,8 @@ pub(crate) struct Published {
     pub departure: Option<Departure>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
-    pub switching: crate::switching::Shown,
-    /// From a client, until the node's next tick.
-    pub testimony: Option<crate::Testimony>,
-    pub past_committees: Arc<crate::PastCommittees>,
-    roster: Option<RosterState>,
-    roll_call_until: Option<Instant>,
-    attendance: Option<Attendance>,
-    /// `None` from when it is taken until the node's next tick.
-    lost_peers: Option<(Instant, BTreeSet<ValidatorId>)>,
+    pub switch: Option<Switch>,
+    pub fence: Option<Fence>,
 }
 
 #[derive(Clone)]
@@ -145,6 +139,7 @@ pub struct Handle {
     validator: ValidatorId,
     archive: Archive,
     published: Arc<Mutex<Published>>,
+    inbox: Arc<Mutex<Inbox>>,
     last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
     submissions: mpsc::Sender<Request>,
@@ -166,7 +161,7 @@ impl Handle {
         let settled = Arc::new(Settled { finality: None, ledger, stakes: None });
         let published = Published {
             settled,
-            succession,
+            succession: Arc::new(succession),
             is_ready: false,
             stats: <_>::default(),
             refusal: None,
@@ -174,16 +169,11 @@ impl Handle {
             departure: None,
             fork: None,
             outdated: None,
-            switching: <_>::default(),
-            testimony: None,
-            past_committees: <_>::default(),
-            roster: None,
-            roll_call_until: None,
-            attendance: None,
-            lost_peers: None,
+            switch: None,
+            fence: None,
         };
         let published = Arc::new(Mutex::new(published));
-        let (submissions, inbox) = mpsc::channel(WAITING_SUBMISSIONS);
+        let (submissions, requests) = mpsc::channel(WAITING_SUBMISSIONS);
         let applied = broadcast::Sender::new(UNREAD_HEIGHTS);
         let last_turn = Arc::new(Mutex::new(Instant::now()));
         let handle = Self {
@@ -191,6 +181,7 @@ impl Handle {
             validator,
             archive,
             published,
+            inbox: Arc::default(),
             last_turn,
             applied,
             submissions,
@@ -198,7 +189,7 @@ impl Handle {
             awaited: Arc::default(),
             horizon: watch::Sender::new(None),
         };
-        (handle, inbox)
+        (handle, requests)
     }
 
     /// The genesis file's. [`Self::succession`] has the one in force.
@@ -208,7 +199,8 @@ impl Handle {
 
     /// While the node is ready, it reaches the era of any [`Self::settled`] that was read before.
     pub fn succession(&self) -> StoredSuccession {
-        self.published().succession.clone()
+        let succession = self.published().succession.clone();
+        StoredSuccession::clone(&succession)
     }
 
     /// Without its handovers. `None` until a snapshot of this protocol is final.
@@ -271,44 +263,6 @@ impl Handle {
 
     pub fn outdated(&self) -> Option<Outdated> {
         self.published().outdated
-    }
-
-    /// `None` unless the node follows a roster file.
-    pub fn roster(&self) -> Option<RosterState> {
-        self.published().roster.clone()
-    }
-
-    pub fn show_roster(&self, state: RosterState) {
-        self.published().roster = Some(state);
-    }
-
-    /// Has the node find out who is up, for the next few seconds. `None` until it has begun.
-    pub fn attendance(&self) -> Option<Attendance> {
-        let mut published = self.published();
-        published.roll_call_until = Some(Instant::now() + ROLL_CALL_LASTS);
-        published.attendance.clone()
-    }
-
-    /// Those that the node has tried in vain, as of just after the previous call, if that was lately.
-    /// It sends nothing. With them comes whether a roll call has just covered all the others.
-    pub fn lost_peers(&self) -> (BTreeSet<ValidatorId>, bool) {
-        let mut published = self.published();
-        let lost = published.lost_peers.take().filter(|(at, _)| at.elapsed() < ROLL_CALL_LASTS);
-        match &published.attendance {
-            Some(roll) => (roll.unreached.clone(), roll.unchecked.is_empty()),
-            None => (lost.map(|(_, peers)| peers).unwrap_or_default(), false),
-        }
-    }
-
-    pub(crate) fn call_roll_if_asked(&self, link: &mut Link, now: Instant) {
-        let mut published = self.published();
-        let is_asked = published.roll_call_until.is_some_and(|until| now < until);
-        published.attendance = is_asked.then(|| link.call_roll(now));
-        if published.lost_peers.is_none() {
-            let seats = published.succession.current().seats();
-            let lost = seats.ids().filter(|&peer| link.is_lost(peer)).collect();
-            published.lost_peers = Some((now, lost));
-        }
     }
 
     /// Resolves once [`Self::settled`] covers every finalization that has reached the node.
@@ -394,8 +348,13 @@ impl Handle {
         outcome.await.map_err(|_| Busy)
     }
 
-    pub(crate) fn published(&self) -> MutexGuard<'_, Published> {
+    pub(crate) fn published(&self) -> impl Deref<Target = Published> {
         self.published.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn publish(&self, mut published: Published) {
+        // The old one may hold the last of a ledger, which is freed outside the lock.
+        std::mem::swap(&mut *self.published.lock().expect("no holder panics"), &mut published);
     }
 
     /// The loop turns at least every third tick, unless something holds up its thread.

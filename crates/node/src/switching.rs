@@ -71,29 +71,21 @@ pub struct Fence {
     pub ready_at: Option<u64>,
 }
 
-#[derive(Default)]
-pub(crate) struct Shown {
-    /// `None` until someone has looked. A restart must not withdraw the node's signal.
-    pub staging: Option<Staging>,
-    pub switch: Option<Switch>,
-    pub fence: Option<Fence>,
-}
-
 impl Handle {
     pub fn stage(&self, staging: Staging) {
-        self.published().switching.staging = Some(staging);
+        self.inbox().staging = Some(staging);
     }
 
     pub fn refused_program(&self) -> Option<String> {
-        self.published().switching.staging.as_ref()?.refusal.clone()
+        self.inbox().staging.as_ref()?.refusal.clone()
     }
 
     /// `None` unless a validator has a later release's program.
     pub fn switch(&self) -> Option<Switch> {
-        self.published().switching.switch.clone()
+        self.published().switch.clone()
     }
 
     pub fn fence(&self) -> Option<Fence> {
-        self.published().switching.fence
+        self.published().fence
     }
 }

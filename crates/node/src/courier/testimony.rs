@@ -28,9 +28,8 @@ impl Handle {
         handovers: Vec<Handover>,
         finality: Option<Finality>,
     ) -> Result<(), Busy> {
-        let (new, mut published) =
-            (Testimony { handovers, finality, continued: None }, self.published());
-        let waiting = published.testimony.get_or_insert_default();
+        let (new, mut inbox) = (Testimony { handovers, finality, continued: None }, self.inbox());
+        let waiting = inbox.testimony.get_or_insert_default();
         if new.view().is_some() && waiting.view() >= new.view() {
             return Err(Busy);
         }
@@ -40,10 +39,10 @@ impl Handle {
 
     /// Returns whether it is true. That takes a pairing check, and may read every handover.
     pub fn witness_continuation(&self, shown: Continuation) -> bool {
-        let past = self.published().past_committees.clone();
+        let past = self.inbox().past_committees.clone();
         let is_true = shown.is_true(&self.succession(), &past);
         if is_true {
-            self.published().testimony.get_or_insert_default().continued = Some(shown);
+            self.inbox().testimony.get_or_insert_default().continued = Some(shown);
         }
         is_true
     }

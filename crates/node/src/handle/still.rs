@@ -19,10 +19,11 @@ impl Handle {
         attendance: Attendance,
     ) -> Self {
         let (handle, _) = Self::new(succession, validator, archive, ledger.clone());
-        let mut published = handle.published();
+        let mut published = handle.published().clone();
         published.settled = Arc::new(Settled { finality: Some(finality), ledger, stakes: None });
-        (published.is_ready, published.attendance) = (true, Some(attendance));
-        drop(published);
+        published.is_ready = true;
+        handle.publish(published);
+        handle.inbox().attendance = Some(attendance);
         handle
     }
 }

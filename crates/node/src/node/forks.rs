@@ -32,7 +32,7 @@ impl Node {
         // One that is known may be met again at every turn, such as the ending of a rival's era.
         self.may_advance |= !self.forks.is_rival(&rival.ballot.header);
 
-        let (ours, now) = (self.clients.handle.settled().finality.clone(), Instant::now());
+        let (ours, now) = (self.clients.shown.settled.finality.clone(), Instant::now());
         let is_news = self.forks.note_conflict(ours, Rival::new(rival, headers), now);
         self.forks
             .fork()

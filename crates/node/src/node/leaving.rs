@@ -57,7 +57,7 @@ impl Node {
     /// Whether a crash would leave this node every handover and every final verdict. The journal
     /// has those that the archive has yet to flush.
     pub(super) fn holds_all_history(&self) -> bool {
-        self.is_ready() && self.archive.missing() == 0 && self.archive.damage().is_none()
+        self.standing().is_ready && self.archive.missing() == 0 && self.archive.damage().is_none()
     }
 
     fn holds(&self, Extent { era, verdicts, root, .. }: Extent) -> bool {
@@ -84,7 +84,7 @@ impl Node {
         let (known, seat) = (self.network.courier.succession(), &self.seat);
         self.bequest.review(known, &self.archive.frontier(), (seat.me, seat.secret.signing_key()));
         let departure = self.bequest.departure(known.current());
-        let before = std::mem::replace(&mut self.clients.handle.published().departure, departure);
+        let before = std::mem::replace(&mut self.clients.shown.departure, departure);
         let is_news = |new: &Departure| before.is_none_or(|old| old.is_safe() != new.is_safe());
         departure.filter(is_news).inspect(|departure| tracing::warn!("{departure}"));
         departure.inspect(|_| self.lane.worker.leave());

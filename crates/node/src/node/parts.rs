@@ -1,8 +1,13 @@
 //! Parts of a [`super::Node`] that have one job each, and need no other part for it.
 
 use crate::{
-    Applied, Handle, Keyring, Stats, budget::Budget, chain::State, handle::Request,
-    horizon::Inquiry, petitions::Offers, wait::Standstill,
+    Applied, Handle, Keyring, Stats,
+    budget::Budget,
+    chain::State,
+    handle::{Published, Request},
+    horizon::Inquiry,
+    petitions::Offers,
+    wait::Standstill,
 };
 use lattice_execution::{Output, Worker};
 use lattice_ordering::CertifiedBallot;
@@ -91,6 +96,9 @@ impl Lane {
 /// What clients ask for and are shown.
 pub struct Clients {
     pub handle: Handle,
+    /// The node's own copy. A change reaches other threads with [`Self::publish`], at the latest in the
+    /// same turn.
+    pub shown: Published,
     pub requests: mpsc::Receiver<Request>,
     /// Of the height that they are shown.
     pub finalization: Option<CertifiedBallot>,
@@ -103,6 +111,14 @@ pub struct Clients {
 }
 
 impl Clients {
+    pub fn publish(&self) {
+        self.handle.publish(self.shown.clone());
+    }
+
+    pub fn shown_view(&self) -> u64 {
+        self.shown.settled.finality.as_ref().map_or(0, |finality| finality.header.view)
+    }
+
     pub fn announce(&mut self, finalization: CertifiedBallot) {
         self.finalization = Some(finalization);
         self.unannounced.drain(..).for_each(|applied| self.handle.announce(applied));

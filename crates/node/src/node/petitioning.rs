@@ -26,7 +26,7 @@ impl Node {
         }
         let ledgers = ledgers(&self.chain, &self.replica);
         // A welcome is this node's word that the key has had no seat yet, so it must be up to date.
-        if self.is_ready() {
+        if self.standing().is_ready {
             for arrival in self.network.welcome(ledgers.tip) {
                 self.petitions.add_unasked(arrival, &self.seat.committee);
             }
@@ -37,7 +37,7 @@ impl Node {
             self.petitions.add_unasked(Petition::Custody(custody), &self.seat.committee);
         }
         // A client who is told that its petition counts must find it in its next read.
-        self.petitions.review(&self.clients.handle.settled().ledger, ledgers.tip);
+        self.petitions.review(&self.clients.shown.settled.ledger, ledgers.tip);
         let Some(leader) = self.replica.leader(self.replica.next_proposal()) else { return };
         let due = self.petitions.due(leader, ledgers.parent, now);
         if !due.is_empty() {

@@ -56,12 +56,12 @@ impl Node {
         if self.switching.roll_called.is_some_and(|at| now - at < ROLL_CALL_LASTS) {
             self.network.link.call_roll(now);
         }
-        if !self.is_ready() || self.switching.reviewed.is_some_and(|at| now - at < SECOND) {
+        if !self.standing().is_ready || self.switching.reviewed.is_some_and(|at| now - at < SECOND)
+        {
             return;
         }
         self.switching.reviewed = Some(now);
-        let staged =
-            self.clients.handle.published().switching.staging.as_ref().map(|it| it.release);
+        let staged = self.clients.handle.inbox().staging.as_ref().map(|it| it.release);
         let (ledger, me) = (&*self.chain.settled().ledger, self.seat.me);
         // The log shows an absence only where it has needed the seat.
         let is_absent = &|seat| ledger.is_absent(seat) || self.network.link.is_lost(seat);
@@ -71,7 +71,7 @@ impl Node {
             self.switching.roll_called.take_if(|at| now - *at >= ROLL_CALLS_APART);
             self.switching.roll_called.get_or_insert(now);
         }
-        self.clients.handle.published().switching.switch = switch;
+        self.clients.shown.switch = switch;
         let (secret, network) = (&self.seat.secret, self.seat.committee.id());
         let petition = match staged.and_then(|_| agreement.next_step()) {
             None => return,
@@ -90,7 +90,7 @@ impl Node {
         now: Instant,
     ) -> Result<(), NodeError> {
         let Some(cause) = known.last().and_then(Outdated::by_handover) else { return Ok(()) };
-        let was_ready = self.is_ready() && known.current().era() == entered + 1;
+        let was_ready = self.standing().is_ready && known.current().era() == entered + 1;
         self.switching.stop = Some(Stop { cause, at: now, was_ready });
         // No later program can execute this release's batches.
         let mut handovers = known.handovers(entered..u64::MAX).flatten();
@@ -101,7 +101,7 @@ impl Node {
     /// Call it on every tick of a dormant node.
     pub(super) fn make_way(&mut self, now: Instant) -> Result<(), NodeError> {
         let Some(Stop { cause, at, was_ready }) = self.switching.stop else { return Ok(()) };
-        if self.clients.handle.fence().is_none() {
+        if self.clients.shown.fence.is_none() {
             let is_sending = !self.network.link.backlog().is_zero() && now - at < SECOND;
             if now - at < LINGERS_FOR || is_sending {
                 return Ok(());
@@ -112,7 +112,7 @@ impl Node {
         }
         let is_fresh = was_ready && now - at < READY_FOR;
         let ready_at = is_fresh.then_some(self.chain.settled().header.height);
-        let shown = &mut self.clients.handle.published().switching;
+        let shown = &mut self.clients.shown;
         (shown.switch, shown.fence) = (None, Some(Fence { protocol: cause.protocol, ready_at }));
         Ok(())
     }
