@@ -18,6 +18,7 @@ pub mod stalling;
 mod steward;
 pub mod summary;
 pub mod sweep;
+pub mod trace;
 pub mod validator;
 
 use lattice_wording::tell;

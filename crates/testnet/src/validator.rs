@@ -21,6 +21,7 @@ use crate::{
     machine::ExecutionLog,
     plan::Plan,
     records::{SharedLog, files},
+    trace::Trace,
 };
 use anyhow::{Result, ensure};
 use keys::SeatKeys;
@@ -98,10 +99,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
         let clock = clock.without_io();
-        let log = ExecutionLog::open(&args.run, me)?;
+        let logs = (ExecutionLog::open(&args.run, me)?, Trace::open(&args.run, plan.clone(), me)?);
         let backers = conduct::Backers::sharing(&args.run)?;
         let (worker, lane) =
-            conduct::spawn(plan.clone(), me, share, clock.clone(), sender, log, backers)?;
+            conduct::spawn(plan.clone(), me, share, clock.clone(), sender, logs, backers)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);

@@ -44,7 +44,9 @@ pub const HEIGHTS: &str = "heights.jsonl";
 pub const TRAFFIC: &str = "traffic.jsonl";
 /// Who among them has offered to back each bad block.
 pub const BACKERS: &str = "backers.jsonl";
-const ALL: [&str; 19] = [
+/// When blocks passed each step on each of them.
+pub const TRACES: &str = "traces.jsonl";
+const ALL: [&str; 20] = [
     SCENARIO,
     CLUSTER,
     GENESIS,
@@ -64,6 +66,7 @@ const ALL: [&str; 19] = [
     HEIGHTS,
     TRAFFIC,
     BACKERS,
+    TRACES,
 ];
 
 const FORMAT: u32 = 1;
