@@ -132,6 +132,28 @@ fn the_pace_follows_the_last_round_while_there_is_work() {
 }
 
 #[test]
+fn many_answers_quicken_the_pace_of_a_large_network_until_they_have_long_ceased() {
+    let mut net = Planned::new(900, 3, 30);
+    let pace_ms = |Planned { net, planner }: &Planned| {
+        planner.pace(&Pool::default(), &net.ledger, Duration::from_secs(1)).as_millis()
+    };
+    let answer = |net: &mut Planned, blocks| {
+        for _ in 0..6 {
+            let blocks = Vec::from_iter((0..blocks).map(|_| net.net.submit()));
+            net.log(blocks.iter().flat_map(|&it| (0..900).map(move |by| read(by, it, valid(100)))));
+        }
+    };
+    answer(&mut net, 1);
+    assert_eq!(pace_ms(&net), 600);
+    answer(&mut net, 4);
+    assert_eq!(pace_ms(&net), 250);
+    net.wait(4);
+    assert_eq!(pace_ms(&net), 250);
+    net.wait(2);
+    assert_eq!(pace_ms(&net), 600);
+}
+
+#[test]
 fn only_a_height_that_opens_or_decides_a_dispute_is_hastened() {
     let mut net = Planned::new(45, 1, 3);
     let is_hastened = |Planned { net, planner }: &Planned, entries: &[Entry]| {
