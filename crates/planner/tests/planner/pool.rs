@@ -145,7 +145,7 @@ fn many_answers_quicken_the_pace_of_a_large_network_until_they_have_long_ceased(
     };
     answer(&mut net, 1);
     assert_eq!(pace_ms(&net), 600);
-    answer(&mut net, 4);
+    answer(&mut net, 8);
     assert_eq!(pace_ms(&net), 250);
     net.wait(4);
     assert_eq!(pace_ms(&net), 250);
