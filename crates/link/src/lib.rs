@@ -26,6 +26,7 @@ mod routes;
 mod socket;
 mod sounding;
 mod spares;
+mod survey;
 #[cfg(test)]
 mod tests;
 pub mod timers;
@@ -134,6 +135,7 @@ pub struct Link {
     traffic: Traffic,
     loss: Loss,
     clocks: clocks::Clocks,
+    survey: survey::Survey,
 }
 
 impl Link {
@@ -168,6 +170,7 @@ impl Link {
             traffic: Traffic::default(),
             loss: Loss::default(),
             clocks: <_>::default(),
+            survey: <_>::default(),
         }
     }
 
@@ -538,6 +541,7 @@ impl Link {
                 }
                 if relays.is_empty() {
                     self.knock_at_untried(peer, socket);
+                    self.survey.on_echo(peer, stamp, now);
                 }
                 self.routes.on_echo(peer, relays, round_trip, now);
             }

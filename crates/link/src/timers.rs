@@ -37,6 +37,15 @@ pub const LONGEST_ROUND_TRIP: Duration = secs(10);
 /// The median round trip takes a pass over all peers.
 pub const AVERAGED_EVERY: Duration = secs(1);
 
+// Who is near.
+
+/// Each draws an echo from every validator. An echo that takes longer is of no peer worth calling near.
+pub const SURVEYS_APART: Duration = ms(800);
+/// It covers the wait for a term, and the term.
+pub const SURVEY_BELIEVED_FOR: Duration = secs(20);
+/// A peer may have moved by then.
+pub const DISTANCE_KEPT_FOR: Duration = secs(3600);
+
 // Poor paths.
 
 /// A path that is less than this slower than another is kept, since a busy host delays echoes too.

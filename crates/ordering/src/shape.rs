@@ -8,6 +8,8 @@ pub const ORDINARY_LINE: f64 = 12_500_000.0;
 /// How long a line takes to pass one piece on. Smaller pieces arrive a little sooner, and cost every
 /// node more wake-ups and signature checks (`journal/coded-proposals.md`).
 const BURST: Duration = Duration::from_millis(40);
+/// The same between near helpers, where it is no longer short beside the hops (`journal/near-helpers.md`).
+const SHORTEST_BURST: Duration = Duration::from_millis(15);
 /// Pieces take a hop more than a whole proposal, which fewer than these do not make up for.
 const FEWEST_NEEDED: usize = 3;
 /// With its ticket, route and signature, it fits two datagrams.
@@ -36,8 +38,22 @@ impl Shape {
     /// For a proposal of so many `bytes`, from a leader whose line carries `line` bytes a second and
     /// loses a share `loss` of datagrams.
     pub fn of(bytes: usize, validators: usize, line: f64, loss: f64) -> Self {
+        Self::with_hop(bytes, validators, line, loss, None)
+    }
+
+    /// The same where a datagram is known to take `hop` to a carrier.
+    pub fn with_hop(
+        bytes: usize,
+        validators: usize,
+        line: f64,
+        loss: f64,
+        hop: Option<Duration>,
+    ) -> Self {
         let width = relay_width(validators);
-        let burst = (line.min(ORDINARY_LINE) * BURST.as_secs_f64()) as usize;
+        // A thin line's pieces are so short already that their headers count.
+        let hop = hop.filter(|_| line >= ORDINARY_LINE);
+        let burst = hop.map_or(BURST, |hop| hop.clamp(SHORTEST_BURST, BURST));
+        let burst = (line.min(ORDINARY_LINE) * burst.as_secs_f64()) as usize;
         let wanted = if loss < LOSSY_FROM { burst / width } else { 0 };
         let needed = bytes.div_ceil(wanted.max(SMALLEST_PIECE_BYTES)).min(MOST_NEEDED);
         // Among few, the leader would send hardly less in pieces.

@@ -250,6 +250,12 @@ impl Routes {
         }
     }
 
+    /// The same, but a direct datagram is stamped anyway. That starts no check, so it draws one echo at most.
+    pub fn choose_for_survey(&mut self, peer: ValidatorId, now: Instant) -> Route {
+        let route = self.choose_for_chatter(peer, now);
+        Route { is_checked: route.is_checked || route.relays.is_empty(), ..route }
+    }
+
     pub fn may_check_idly(&mut self, now: Instant) -> bool {
         self.idle_budget.spend(IDLE_CHECK, Need::Own, now)
     }

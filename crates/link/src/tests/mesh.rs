@@ -157,6 +157,13 @@ impl Mesh {
         link.send_with(priority, to, message, port);
     }
 
+    pub fn survey(&mut self, from: u16) {
+        let (link, port) = (&mut self.links[usize::from(from)], &mut self.ports[usize::from(from)]);
+        let all = Vec::from_iter(link.committee.seats().ids());
+        link.pace(self.now, port);
+        link.send_surveying(Priority::Own, &all, "a ticket".into(), port);
+    }
+
     /// Returns who got what from whom.
     pub fn step(&mut self) -> Vec<(u16, u16, Bytes)> {
         self.steps += 1;

@@ -8,6 +8,7 @@ mod repair;
 mod replay;
 mod roll_call;
 mod seats;
+mod survey;
 mod trains;
 
 use super::{frame::Path, kept::KEPT_BYTES, *};

@@ -10,6 +10,7 @@ use lattice_ledger::Ledger;
 use lattice_link::{
     DATAGRAM_BYTES, Limit, Limiter, Link, Priority, Socket, timers::SENT_AT_ONCE, wire_bytes,
 };
+use lattice_ordering::Message::Ticket;
 use lattice_protocol::{Committee, Petition, Secret, ValidatorId, VoteKind};
 use std::{
     collections::VecDeque,
@@ -119,8 +120,11 @@ impl Network {
                         Instant::now(),
                     );
                 }
-                let send =
-                    if is_chatter(&message, &to) { Link::send_chatter } else { Link::send_with };
+                let send = match &message {
+                    Message::Ordering(Ticket(_)) if to.len() > 1 => Link::send_surveying,
+                    _ if is_chatter(&message, &to) => Link::send_chatter,
+                    _ => Link::send_with,
+                };
                 send(&mut self.link, priority, &to, bytes, self.socket.as_mut());
             }
             if is_for_me {
@@ -339,10 +343,10 @@ fn is_question(message: &Message) -> bool {
 /// What passes between all pairs after a start or in a canvass, and a leader's broadcasts. Its prods
 /// check the paths that it needs.
 fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
-    use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Ticket, Vote};
+    use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Vote};
     match message {
         Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
-        Message::Ordering(Certified(_) | Ticket(_) | Vote(_)) => to.len() > 1,
+        Message::Ordering(Certified(_) | Vote(_)) => to.len() > 1,
         Message::Canvass(_) | Message::Unlogged(_) | Message::LeftOut(_) | Message::Stored(_) => {
             true
         }

@@ -25,6 +25,9 @@ struct Setting {
     /// In milliseconds.
     #[arg(long, default_value_t = 100)]
     round_trip: u64,
+    /// Places the validators on the four continents of the `world-*` scenarios, in place of one round trip.
+    #[arg(long)]
+    continents: bool,
     /// The share of datagrams that are lost at random.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,
@@ -45,6 +48,8 @@ enum Fault {
     /// They do not vote for the proposal, keep asking for it, and corrupt or drop what they should
     /// pass on. They are drawn anew for each view, so no leader can avoid them.
     Lying,
+    /// They do the same, and are always those nearest to the leader.
+    Surrounding,
 }
 
 fn main() {

@@ -21,6 +21,8 @@ pub struct View {
     pub leader: ValidatorId,
     pub proposed: Instant,
     pub notarized_after: Option<Duration>,
+    /// For each validator that had the proposal within its view, in order.
+    pub whole_after: Vec<Duration>,
     pub costs: Vec<Cost>,
 }
 
@@ -50,6 +52,14 @@ impl Report {
         self.0.iter().filter_map(|view| view.notarized_after)
     }
 
+    /// The mean time until so many hundredths of those that got a proposal had it.
+    pub fn spread(&self, percent: usize) -> Duration {
+        let of =
+            |view: &View| view.whole_after.get(view.whole_after.len() * percent / 100).copied();
+        let times = Vec::from_iter(self.0.iter().filter_map(of));
+        times.iter().sum::<Duration>() / times.len().max(1) as u32
+    }
+
     pub fn usual(&self, figure: impl Fn(&View) -> usize) -> usize {
         median(self.0.iter().map(figure))
     }
@@ -65,8 +75,10 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "notarized in {} ms, at most {}; {} of {} failed; leader {} kB out, {} in; \
+            "half have it in {} ms, 99% in {}; notarized in {} ms, at most {}; {} of {} failed; leader {} kB out, {} in; \
              busiest relay {} kB of messages; a node {} kB in, {} datagrams, {} messages",
+            self.spread(50).as_millis(),
+            self.spread(99).as_millis(),
             median(self.times()).as_millis(),
             self.times().max().unwrap_or_default().as_millis(),
             self.failed(),

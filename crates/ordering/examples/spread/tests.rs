@@ -38,3 +38,17 @@ fn a_little_loss_costs_no_repairs_in_a_row() {
     let report = full_batches_among_64("--loss 0.05");
     assert!(median(report.times()) < Duration::from_millis(800), "{report}");
 }
+
+/// From a leader on the largest continent, the farthest is 140 ms away. Two crossings would show.
+#[test]
+fn a_proposal_crosses_between_continents_once() {
+    let line = "spread --validators 60 --batch 60 --views 8 --continents --loss 0.001";
+    let report = run(Setting::parse_from(line.split_whitespace()));
+    assert!(report.failed() == 0 && report.spread(99) < Duration::from_millis(190), "{report}");
+}
+
+#[test]
+fn a_third_that_is_nearest_to_every_leader_and_relays_nothing_costs_no_view() {
+    let report = full_batches_among_64("--continents --fault surrounding");
+    assert!(median(report.times()) < Duration::from_millis(1500), "{report}");
+}

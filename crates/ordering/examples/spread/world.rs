@@ -6,12 +6,16 @@ use crate::{
     report::{Cost, Report, View},
 };
 use bytes::Bytes;
-use lattice_link::{Link, timers::TICK};
+use lattice_link::{Link, Priority, timers::TICK};
 use lattice_ordering::{Action, Batch, Claim, Credence, Message, Replica, term_of};
 use lattice_protocol::{
     Committee, Digest, Genesis, Header, Rules, Secret, Signers, ValidatorId, VoteKind,
 };
-use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+use rand::{
+    RngExt, SeedableRng,
+    rngs::StdRng,
+    seq::{IteratorRandom, SliceRandom},
+};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -118,12 +122,16 @@ impl World {
         world
     }
 
-    fn has(&self, node: ValidatorId, fault: Fault) -> bool {
-        self.setting.fault == Some(fault) && self.faulty.contains(node)
+    fn is_dead(&self, node: ValidatorId) -> bool {
+        self.setting.fault == Some(Fault::Dead) && self.faulty.contains(node)
+    }
+
+    fn lies(&self, node: ValidatorId) -> bool {
+        self.faulty.contains(node) && !self.is_dead(node)
     }
 
     fn schedule(&mut self, at: Instant, node: ValidatorId, event: Event) {
-        if !self.has(node, Fault::Dead) {
+        if !self.is_dead(node) {
             self.scheduled += 1;
             self.events.insert((at, self.scheduled), (node, event));
         }
@@ -174,7 +182,7 @@ impl World {
 
     fn receive(&mut self, me: ValidatorId, from: ValidatorId, it: Message, out: &mut Outgoing) {
         if let Message::Prod { kind: VoteKind::Notarize, view } = it
-            && self.has(me, Fault::Lying)
+            && self.lies(me)
         {
             return self.send(me, vec![from], Message::WantProposal { view }, out);
         }
@@ -183,7 +191,7 @@ impl World {
 
     fn propose_if_due(&mut self, me: ValidatorId) {
         let (now, validators) = (self.now, self.setting.validators);
-        let replica = &mut self.nodes[usize::from(me)].replica;
+        let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + PACE);
         let Some(view) = replica.view_to_propose(now).filter(|_| is_rested) else { return };
         let first = self.views.iter().find(|it| term_of(it.number) == term_of(view));
@@ -193,14 +201,26 @@ impl World {
         let body = Bytes::from(vec![view as u8; self.setting.batch * 1000]);
         let parent = replica.notarization().map(|it| it.ballot.header).unwrap_or_default();
         let header = Header { view, parent, body: Digest::of(&[&body]), ..Header::default() };
+        replica.set_distances(link.distances(now));
         replica.propose(Batch { header, body }, now);
         let costs = vec![Cost::default(); validators.into()];
         let (number, notarized_after) = (view, None);
-        self.views.push(View { number, leader: me, proposed: now, notarized_after, costs });
-        if self.setting.fault == Some(Fault::Lying) {
-            let others = (0..validators).filter(|&node| node != me);
-            self.faulty = others.sample(&mut self.rng, self.most_faulty).into_iter().collect();
+        self.views.push(View {
+            number,
+            leader: me,
+            proposed: now,
+            notarized_after,
+            whole_after: Vec::new(),
+            costs,
+        });
+        let mut others = Vec::from_iter((0..validators).filter(|&node| node != me));
+        others.shuffle(&mut self.rng);
+        match self.setting.fault {
+            None | Some(Fault::Dead) => return,
+            Some(Fault::Lying) => {}
+            Some(Fault::Surrounding) => others.sort_by_key(|&node| self.setting.delay(me, node)),
         }
+        self.faulty = others.into_iter().take(self.most_faulty).collect();
     }
 
     fn perform_actions(&mut self, me: ValidatorId, out: &mut Outgoing) {
@@ -222,7 +242,10 @@ impl World {
                         node.checking = 0;
                     }
                     Action::Misbehaved { peer, how } => {
-                        assert_eq!(self.setting.fault, Some(Fault::Lying), "{peer} {how}");
+                        assert!(
+                            self.setting.fault.is_some_and(|it| it != Fault::Dead),
+                            "{peer} {how}"
+                        );
                     }
                     _ => {}
                 }
@@ -241,20 +264,24 @@ impl World {
         let Node { replica, checking, .. } = &mut self.nodes[usize::from(me)];
         let view = replica.progress().view;
         if replica.undecided_proposal().is_some() && std::mem::replace(checking, view) != view {
+            if let Some(last) = self.views.last_mut().filter(|last| last.number == view) {
+                last.whole_after.push(self.now - last.proposed);
+            }
             let at = self.now + SYNC + CHECK_OF_A_KB * self.setting.batch as u32;
             self.schedule(at, me, Event::Checked { view });
         }
     }
 
     fn send(&mut self, me: ValidatorId, mut to: Vec<ValidatorId>, it: Message, out: &mut Outgoing) {
-        let Some(message) = (if self.has(me, Fault::Lying) { self.lie(it) } else { Some(it) })
-        else {
+        let Some(message) = (if self.lies(me) { self.lie(it) } else { Some(it) }) else {
             return;
         };
         let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         let is_for_me = to.extract_if(.., |peer| *peer == me).count() > 0;
         let bytes = Bytes::from(postcard::to_stdvec(&message).expect("plain data"));
-        link.send(&to, bytes.clone(), out);
+        let is_survey = matches!(message, Message::Ticket(_)) && to.len() > 1;
+        let send = if is_survey { Link::send_surveying } else { Link::send_with };
+        send(link, Priority::Own, &to, bytes.clone(), out);
         if is_for_me {
             replica.receive(me, message, self.now);
         }
@@ -287,7 +314,7 @@ impl World {
             if let Some(at) = uplink.carry(datagram.len(), &self.setting, self.now)
                 && !self.rng.random_bool(self.setting.loss)
             {
-                self.schedule(at, to, Event::Datagram(datagram));
+                self.schedule(at + self.setting.delay(me, to), to, Event::Datagram(datagram));
             }
         }
     }

@@ -8,6 +8,7 @@ mod meter;
 mod patience;
 mod spares;
 mod spreading;
+mod survey;
 mod timetable;
 mod wires;
 
@@ -26,7 +27,7 @@ use costs::{REQUEST_BYTES, SYNC_US};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
     Shape,
-    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE},
+    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE, TICKET_SHOWN_EVERY},
 };
 use lattice_protocol::{Entry, Signers, ValidatorId, VoteKind};
 use patience::Patience;
@@ -35,10 +36,13 @@ use rand_chacha::ChaCha8Rng;
 use spares::Spares;
 use spreading::Spread;
 use std::{num::NonZeroU16, sync::Arc};
+use survey::Survey;
 use wires::Wires;
 
 /// Until a sender repeats an entry that its leader has not logged.
 const RESEND_US: u64 = 700_000;
+/// Loops are taken to check a batch this often while they are surveyed.
+const SHORTEST_HEIGHT_US: u64 = 200_000;
 const MOST_RESENDS: u64 = 100;
 /// A run's client takes a verdict's time from the first of so many nodes.
 const WATCHED_NODES: usize = 3;
@@ -49,6 +53,11 @@ pub(super) struct Lines {
     present: Vec<ValidatorId>,
     /// Those in the latest notarization, whom the next leader takes for up.
     signers: Vec<ValidatorId>,
+    /// Those whose votes for it have reached its leader, in time or not.
+    voters: Vec<ValidatorId>,
+    survey: Survey,
+    /// What a loop spent on the latest batch.
+    check_us: u64,
     /// By validator: when it had applied the latest batch, and when it entered the next view.
     seen_us: Vec<u64>,
     opened_us: Vec<u64>,
@@ -82,7 +91,10 @@ impl Lines {
         Self {
             wires,
             present: everyone.clone(),
-            signers: everyone,
+            signers: everyone.clone(),
+            voters: everyone,
+            survey: Survey::default(),
+            check_us: 0,
             seen_us: zeros.clone(),
             led_from_us: zeros.clone(),
             opened_us: zeros,
@@ -137,7 +149,7 @@ impl Lines {
             VoteKind::Notarize,
             &self.spares.resting_in(self.view, self.patience.round_trip_us(), wires),
         );
-        spread.send_to_all(wires, &self.signers, now_us);
+        spread.send_to_all(wires, now_us);
         let ready_us = seen_us(wires, &mut spread);
         votes.vote(wires, &ready_us);
 
@@ -160,8 +172,11 @@ impl Lines {
                 sent_us = due_us;
             }
         };
-        let notarized = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
-        self.signers = votes.voters(wires, notarized.at_us);
+        let notarized_us = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
+        self.signers = votes.voters(wires, notarized_us);
+        self.voters = votes.voters(wires, notarized_us + micros(TICK));
+        let known_us = votes.announce(wires, &self.survey, notarized_us);
+        self.survey.has_failed |= spread.have_the_near_failed(wires);
         let seen_us = seen_us(wires, &mut spread);
         if votes.has_prodded {
             self.spares.call(self.view);
@@ -169,8 +184,8 @@ impl Lines {
         self.note(Step::Proposed, [now_us]);
         self.note(Step::Heard, spread.first_pieces_us());
         self.note(Step::Voted, votes.cast_us.into_iter().flatten());
-        self.note(Step::Notarized, [notarized.at_us]);
-        Some((notarized, seen_us))
+        self.note(Step::Notarized, [notarized_us]);
+        Some((Certified { at_us: notarized_us, known_us }, seen_us))
     }
 
     /// A validator that the proposal has missed fetches it from a signer, once it has the certificate.
@@ -200,7 +215,8 @@ impl Lines {
         let until_us = notarized_us + micros(PRODDING_LASTS) + 8 * self.patience.answer_us();
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
         // A later height's finalization covers one that fails, or that misses the watched nodes.
-        let Some(Certified { at_us, known_us }) = finalized else { return until_us };
+        let Some(at_us) = finalized else { return until_us };
+        let known_us = votes.announce(&mut self.wires, &self.survey, at_us);
         self.note(Step::Finalized, [at_us]);
         let watched = (0..WATCHED_NODES).filter_map(|_| known_us[usize::from(self.someone())]);
         watched.min().unwrap_or(at_us + micros(BRISK_VIEW))
@@ -250,6 +266,9 @@ impl Network for Lines {
 
     fn begin_term(&mut self, offers: &mut [Offer], leader: ValidatorId, rng: &mut ChaCha8Rng) {
         self.patience.begin_term(self.view_began_us());
+        let shown_us = self.view_began_us().saturating_sub(micros(TICKET_SHOWN_EVERY));
+        let loops_us = (self.check_us, SHORTEST_HEIGHT_US.max(self.check_us));
+        self.survey = Survey::take(&mut self.wires, leader, loops_us, shown_us);
         self.led_from_us.clone_from(&self.seen_us);
         for Offer { entry, made_us, waits_from_us, arrives_us } in offers {
             *arrives_us = self.deliver(*made_us, entry, Condition::default(), Some(leader), rng);
@@ -275,8 +294,9 @@ impl Network for Lines {
         self.begin_view(all);
         self.wires.forget_before(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
-        let (spread, check_us) =
-            (Spread::new(&self.wires, leader, bytes), costs::batch_us(entries.len()));
+        let lively = if self.survey.has_proposed { &self.voters } else { &self.signers };
+        let spread = Spread::new(&mut self.wires, (leader, &self.survey), lively, bytes);
+        let check_us = costs::batch_us(entries.len());
         let deadline_us =
             self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
         let times_us = (now_us + check_us, deadline_us);
@@ -300,6 +320,7 @@ impl Network for Lines {
         self.patience.note_notarization(began_us);
         self.awaited_until_us = self.patience.deadline_us().max(began_us + micros(SILENCE));
         self.final_us = self.finalize(leader, notarized.at_us).max(self.final_us);
+        (self.survey.has_proposed, self.check_us) = (true, check_us);
         true
     }
 

@@ -3,6 +3,7 @@
 use super::{
     costs::{CERTIFICATE_US, REQUEST_BYTES, SIGN_VOTE_US, SYNC_US, VOTE_BYTES, certificate_bytes},
     keep_sooner, nth_soonest,
+    survey::Survey,
     wires::Wires,
 };
 use crate::sim::micros;
@@ -77,20 +78,20 @@ impl Collection {
         }
     }
 
-    /// Prods throughout `span_us`, until there is a certificate. After each round of prods, `help` is
+    /// Prods throughout `span_us`, and says when there is a certificate. After each round of prods, `help` is
     /// told who could not vote and when each was prodded, and when the next round is.
     pub fn collect(
         &mut self,
         wires: &mut Wires,
         span_us: Range<u64>,
         mut help: impl FnMut(&mut Wires, &mut Self, Vec<(ValidatorId, u64)>, u64),
-    ) -> Option<Certified> {
+    ) -> Option<u64> {
         let pause_us = micros(PROD_EVERY).max(wires.usual_round_trip_us(self.collector) / 2);
         let mut now_us = span_us.start + pause_us + wires.rng.random_range(0..micros(TICK));
         let mut ticks_of_flow = 0;
         loop {
             if let Some(at_us) = self.quorum_us(wires).filter(|&it| it <= now_us.min(span_us.end)) {
-                return Some(Certified { at_us, known_us: self.announce(wires, at_us) });
+                return Some(at_us);
             }
             if now_us >= span_us.end {
                 return None;
@@ -152,14 +153,20 @@ impl Collection {
     }
 
     /// Sends the certificate to all. Returns when each has checked it.
-    fn announce(&self, wires: &mut Wires, now_us: u64) -> Vec<Option<u64>> {
+    pub fn announce(&self, wires: &mut Wires, survey: &Survey, now_us: u64) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
-        let everyone = wires.everyone();
+        let everyone = survey.farthest_first(wires);
         let is_relayed = self.kind == VoteKind::Finalize && everyone.len() > MOST_SENT_DIRECTLY + 1;
-        let width = if is_relayed { everyone.len().isqrt() + 1 } else { 0 };
-        let relays =
-            Vec::from_iter(self.voters(wires, now_us).sample(&mut wires.rng, width).copied());
+        let (width, voters) = (everyone.len().isqrt() + 1, self.voters(wires, now_us));
+        let signers = Signers::from_iter(voters.iter().copied());
+        let relays = match is_relayed.then(|| survey.helpers(wires, 0, Some(&signers))) {
+            Some(Some(near)) if survey.has_proposed => {
+                near.helpers.into_iter().take(width).collect()
+            }
+            Some(None) => Vec::from_iter(voters.sample(&mut wires.rng, width).copied()),
+            _ => Vec::new(),
+        };
         let mut pass = |from, to, at_us: Option<u64>| {
             let arrives_us = wires.send(from, to, bytes, at_us?)?;
             Some(wires.work(to, arrives_us, CERTIFICATE_US))
@@ -169,7 +176,7 @@ impl Collection {
             known_us[usize::from(relay)] = pass(self.collector, relay, Some(now_us));
         }
         let mut turns = relays.iter().cycle();
-        for to in everyone.filter(|to| !relays.contains(to)) {
+        for to in everyone.into_iter().filter(|to| !relays.contains(to)) {
             known_us[usize::from(to)] = match turns.next().filter(|_| to != self.collector) {
                 Some(&relay) => pass(relay, to, known_us[usize::from(relay)]),
                 None => pass(self.collector, to, Some(now_us)),

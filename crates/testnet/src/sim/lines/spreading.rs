@@ -3,6 +3,7 @@
 use super::{
     costs::{PIECE_HEADER_BYTES, PIECE_US},
     keep_sooner, nth_soonest,
+    survey::Survey,
     wires::Wires,
 };
 use crate::sim::micros;
@@ -17,6 +18,9 @@ const COPIES_FROM_A_HELPER: usize = 4;
 pub(super) struct Spread {
     leader: ValidatorId,
     shape: Shape,
+    first_helpers: Vec<ValidatorId>,
+    /// If it first went through near helpers: all who have asked for it since.
+    failed_by_the_near: Option<Signers>,
     /// By validator: when each piece that is under way will have come.
     pieces_us: Vec<Vec<u64>>,
     /// From when it has enough of them until it has checked the batch.
@@ -24,15 +28,33 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn new(wires: &Wires, leader: ValidatorId, bytes: usize) -> Self {
+    /// `lively` were up a moment ago, as far as the leader knows.
+    pub fn new(
+        wires: &mut Wires,
+        (leader, survey): (ValidatorId, &Survey),
+        lively: &[ValidatorId],
+        bytes: usize,
+    ) -> Self {
         let validators = wires.everyone().len();
-        let shape = Shape::of(bytes, validators, wires.assumed_line(leader), wires.loss(leader));
-        Self {
+        let fit = survey.has_proposed.then(|| Signers::from_iter(lively.iter().copied()));
+        let (near, hop) =
+            survey.helpers(wires, bytes, fit.as_ref()).map(|it| (it.helpers, it.hop)).unzip();
+        let (line, loss) = (wires.assumed_line(leader), wires.loss(leader));
+        let mut spread = Self {
             leader,
-            shape,
+            shape: Shape::with_hop(bytes, validators, line, loss, hop),
+            first_helpers: Vec::new(),
+            failed_by_the_near: near.is_some().then(Signers::default),
             pieces_us: vec![Vec::new(); validators],
             checks_us: vec![None; validators],
-        }
+        };
+        let others = spread.others(wires);
+        spread.first_helpers = near.unwrap_or_else(|| spread.any_helpers(wires, &others, lively));
+        spread
+    }
+
+    fn others(&self, wires: &Wires) -> Signers {
+        wires.seated().into_iter().filter(|&it| it != self.leader).collect()
     }
 
     /// For how long its leader expects pieces to keep the lines busy. `None` if it goes whole.
@@ -41,10 +63,9 @@ impl Spread {
         (!self.shape.is_whole()).then(|| micros(time))
     }
 
-    /// `helpers` were up a moment ago, as far as the leader knows.
-    pub fn send_to_all(&mut self, wires: &mut Wires, helpers: &[ValidatorId], now_us: u64) {
-        let others = wires.seated().into_iter().filter(|&it| it != self.leader).collect();
-        self.send(wires, self.shape.sent, others, helpers, now_us);
+    pub fn send_to_all(&mut self, wires: &mut Wires, now_us: u64) {
+        let helpers = std::mem::take(&mut self.first_helpers);
+        self.send(wires, self.shape.sent, self.others(wires), &helpers, now_us);
     }
 
     pub fn send_again(
@@ -54,7 +75,17 @@ impl Spread {
         voters: &[ValidatorId],
         now_us: u64,
     ) {
-        self.send(wires, self.shape.needed, to, voters, now_us);
+        if let Some(failed) = &mut self.failed_by_the_near {
+            *failed = failed.iter().chain(to.iter()).collect();
+        }
+        let count =
+            if self.have_the_near_failed(wires) { self.shape.sent } else { self.shape.needed };
+        let helpers = self.any_helpers(wires, &to, voters);
+        self.send(wires, count, to, &helpers, now_us);
+    }
+
+    pub fn have_the_near_failed(&self, wires: &Wires) -> bool {
+        self.failed_by_the_near.as_ref().is_some_and(|it| 3 * it.count() > wires.seated().len())
     }
 
     /// By validator: when it has checked the proposal, if enough is under way.
@@ -75,20 +106,29 @@ impl Spread {
         self.pieces_us.iter().filter_map(|pieces_us| pieces_us.iter().copied().min())
     }
 
-    fn send(
-        &mut self,
+    fn any_helpers(
+        &self,
         wires: &mut Wires,
-        count: usize,
-        audience: Signers,
+        audience: &Signers,
         best: &[ValidatorId],
-        now_us: u64,
-    ) {
+    ) -> Vec<ValidatorId> {
         let mut helpers = Vec::from_iter(best.iter().copied().filter(|&it| it != self.leader));
         helpers.shuffle(&mut wires.rng);
         if helpers.len() * COPIES_FROM_A_HELPER < audience.count() {
             helpers.extend(audience.iter().filter(|peer| !best.contains(peer)));
         }
-        for mut route in Route::plan(count, &helpers, audience, self.shape.width) {
+        helpers
+    }
+
+    fn send(
+        &mut self,
+        wires: &mut Wires,
+        count: usize,
+        audience: Signers,
+        helpers: &[ValidatorId],
+        now_us: u64,
+    ) {
+        for mut route in Route::plan(count, helpers, audience, self.shape.width) {
             if self.shape.is_whole() {
                 route.carrier = self.leader;
             }
