@@ -11,7 +11,10 @@ use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, SnapshotParts, Work,
     merkle::Frontier,
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// The ledger after one batch.
@@ -26,8 +29,8 @@ pub struct State {
     pub entries: Vec<Entry>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
-    /// Like the drift, it is no part of the agreed state.
-    pub planner: Planner,
+    /// Like the drift, it is no part of the agreed state. So no proposal or vote waits for it.
+    pub planner: LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>,
     /// For this node's own proposals.
     pub entry_limit: usize,
     /// The log time of the first height of this leader's term, or of a snapshot within it.
@@ -99,7 +102,7 @@ impl State {
             entry_limit: max_entries(ledger.rules()),
             ledger,
             frozen,
-            planner: Planner::default(),
+            planner: LazyLock::new(Box::new(Planner::default)),
             entries: Vec::new(),
             effects: Arc::default(),
             drift: if header.height == 0 { Drift::none(now) } else { Drift::unknown(now) },
@@ -204,10 +207,14 @@ impl State {
             verdict_root: verdicts.root(),
         };
         let state = Self::at(header, ledger, verdicts, drift.seen);
-        let mut planner = self.planner.clone();
-        planner.follow(&state.ledger, &effects);
         let effects = Arc::new(effects);
-        let entry_limit = planner.settings.next_entry_limit(
+        let (mut planner, ledger, news) =
+            (Planner::clone(&self.planner), state.ledger.clone(), effects.clone());
+        let plan = move || {
+            planner.follow(&ledger, &news);
+            planner
+        };
+        let entry_limit = self.planner.settings.next_entry_limit(
             state.ledger.rules(),
             self.entry_limit,
             time_us.saturating_sub(self.header.time_us),
@@ -219,7 +226,7 @@ impl State {
             entry_limit,
             term_began_us: if self.shares_term(view) { self.term_began_us } else { time_us },
             encoded,
-            planner,
+            planner: LazyLock::new(Box::new(plan)),
             ..state
         }
     }
