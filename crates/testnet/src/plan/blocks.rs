@@ -64,7 +64,8 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let zipf = |rank| f64::from(rank).powf(-scenario.traffic.skew);
     let weights: Vec<f64> = (1..=scenario.shards_in_the_end()).map(zipf).collect();
     let shortest_slot = scenario.slot_of(0).min(scenario.slot);
-    let slots = (0..).take_while(|&slot| shortest_slot * slot < scenario.duration);
+    let end = scenario.producers_time(scenario.duration);
+    let slots = (0..).take_while(|&slot| shortest_slot * slot < end);
     let blocks = slots.flat_map(|slot| good_blocks(scenario, &weights, slot));
     let is_sent =
         |it: &PlannedBlock| it.due < scenario.duration && scenario.is_producing(it.shard, it.due);
@@ -77,7 +78,8 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
         let placed = (0..100 * count.min(blocks.len())).filter_map(|_| {
             let due = event.at + span.mul_f64(rng.random());
             let first = rng.sample(&shards) as u16;
-            let slot = |shard| (due.as_nanos() / scenario.slot_of(shard).as_nanos()) as u32;
+            let made = scenario.producers_time(due);
+            let slot = |shard| (made.as_nanos() / scenario.slot_of(shard).as_nanos()) as u32;
             let found = ((first..scenario.shards_in_the_end()).chain(0..first))
                 .filter_map(|shard| index(&blocks, shard, slot(shard)))
                 .find(|&found| blocks[found].truth == Truth::Good)?;
@@ -110,7 +112,7 @@ fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBl
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     let block = |((_, shard), work): ((f64, u16), Duration)| {
         let period = scenario.slot_of(shard);
-        let due = period * slot + period * shard.into() / shards.into();
+        let due = scenario.real_time(period * slot + period * shard.into() / shards.into());
         PlannedBlock { shard, slot, due, truth: Truth::Good, work, spoiled_by: None }
     };
     let mut blocks: Vec<_> = order.into_iter().zip(works.into_iter().rev()).map(block).collect();

@@ -127,3 +127,16 @@ fn lanes_cover_their_range_and_change_with_a_restart() {
     assert!((2..=16).all(|lanes| with(lanes, 0) == 60));
     assert_eq!((with(20, 10), plan.most_lanes()), (900, 20));
 }
+
+#[test]
+fn surges_add_to_the_rate_while_they_are_on() {
+    let text = "duration = '40s'\nnetwork = { validators = 40, shards = 10, slot = '1s' }\n\
+        event = [{ kind = 'surge', at = '10s', until = '30s', factor = 3 },\n\
+        { kind = 'surge', at = '20s', until = '30s', factor = 2 },\n\
+        { kind = 'invalid-blocks', at = '30s', per_minute = 60 }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let good = plan.blocks.iter().filter(|block| block.truth == Truth::Good);
+    let count = |tens| good.clone().filter(|block| block.due.as_secs() / 10 == tens).count();
+    assert_eq!([0, 1, 2, 3].map(count), [100, 300, 400, 90]);
+    assert!(Scenario::parse(&text.replace("factor = 2", "factor = 0.5")).is_err());
+}

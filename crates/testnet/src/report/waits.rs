@@ -156,7 +156,10 @@ fn settings(kind: Kind) -> String {
         | Kind::InvalidBlocks { per_minute }
         | Kind::FalseTimeouts { per_minute, .. }
         | Kind::FalseInvalid { per_minute, .. } => format!(", {per_minute} a minute"),
-        Kind::Misreport { factor } | Kind::CoScale { factor } | Kind::HardwareChange { factor } => {
+        Kind::Misreport { factor }
+        | Kind::CoScale { factor }
+        | Kind::HardwareChange { factor }
+        | Kind::Surge { factor } => {
             format!(" ×{factor}")
         }
         Kind::Crash { disk } => format!(", disk {}", word(&disk)),

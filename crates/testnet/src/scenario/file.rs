@@ -111,6 +111,7 @@ enum KindName {
     Partition,
     Lag,
     ClockSkew,
+    Surge,
     ReplaceSlashed,
     RotateKeys,
     ChangeRules,
@@ -140,7 +141,8 @@ impl Scenario {
     }
 
     pub(super) fn check_length(&self) -> Result<(), String> {
-        let slots = |shard| self.duration.as_nanos().div_ceil(self.slot_of(shard).as_nanos());
+        let end = self.producers_time(self.duration);
+        let slots = |shard| end.as_nanos().div_ceil(self.slot_of(shard).as_nanos());
         match (0..self.shards_in_the_end()).map(slots).sum() {
             ..=MOST_BLOCKS => Ok(()),
             blocks => Err(format!("that makes {blocks} blocks, and a run holds {MOST_BLOCKS}")),
@@ -212,7 +214,7 @@ impl File {
                 Kind::AddShards { .. } if shards > MAX_SHARDS => {
                     return Err((span, format!("a network has at most {MAX_SHARDS} shards")));
                 }
-                Kind::AddShards { .. } => {
+                Kind::AddShards { .. } | Kind::Surge { .. } => {
                     scenario.check_length().map_err(|cause| (span.clone(), cause))?
                 }
                 Kind::RetireShards { .. } if scenario.retired_at(event.at) > shards => {
@@ -388,6 +390,10 @@ impl EventTable {
             KindName::FalseInvalid => Kind::FalseInvalid {
                 per_minute: rate()?,
                 silent: optional(&mut self.silent).unwrap_or_default(),
+            },
+            KindName::Surge => match factor()? {
+                factor @ 1.0.. => Kind::Surge { factor },
+                _ => return Err(needs("a `factor` of at least 1")),
             },
             KindName::CoverUp => Kind::CoverUp,
             KindName::RubberStamp => Kind::RubberStamp,

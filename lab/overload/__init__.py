@@ -1,0 +1,1 @@
+"""Offers a real network twice its capacity."""
