@@ -39,6 +39,20 @@ Our first real flood was too even: 0.6.0 stopped too, most likely since one of t
 **Cost.** A cold start under a flood is late by one second for every 128 letters that take a check, and 3 s more. A host has up to 12 such letters, so by arithmetic 2,000 hosts
 can add about three minutes, and blocks then miss their minute. Strangers cannot cause a cold start. The queue takes about 80 MB at worst.
 
+## A hold that was skipped
+
+A slow joining counts toward the 30 s. So a node that took over 33 s to join had no hold at all, and with it no wait for its queue. That was found by reading.
+With a tap that keeps three restored nodes from joining for 40 s, they went on past a witness whose letter lay in their queues.
+
+| Option | Outcome |
+|---|---|
+| Hold for at least a tick after every cold start | It also waits 3 s for the listening, in starts that no one floods |
+| Hold whenever letters wait | A flood could then hold up the restart of a single node, and with it a bare quorum |
+| Peers say that they are still cold after their hold | Their word also settles 404s and rollbacks, which would change too |
+| **Hold if letters wait and under `f + 1` peers have been sure ever since this run first heard them** | Taken. Nothing changes without a flood |
+
+The queue is now also open while a node in doubt asks its second round.
+
 ## What no design can do
 
 - **Forgers on the witness's own host,** or in its IPv6 /48, use up that host's four checks. It is now asked for its credential then too, which it was not. Without one, its letter is one of
