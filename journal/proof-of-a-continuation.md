@@ -25,8 +25,10 @@ Two options had lost before, each alone. Together they are sound.
 | Over a third of the present keys | Operators may go back to the old file until a quorum has voted under the new one |
 | A quorum of that era's keys, of which over a third of the present ones are still part | Taken. One signer is honest, and clients with the new file accept that certificate |
 
-An earlier committee takes a reading of all handovers, and a forger chooses the era. So a node works out the last 24 at once, on first need, and keeps them for the era.
-Keeping only the changed keys would lift that limit, but each forgery could then cost hundreds of key decodings.
+An earlier committee takes a reading of all handovers, and a forger chooses the era. At first a node kept the last 24 committees, at 1 MB each among 900, so a history
+that had ended more eras went on. We had feared that keeping only the changed keys would let each forgery cost hundreds of key decodings. But they can be kept decoded:
+`PastVoters` has about 200 bytes for each key that has ever served, which is less than its handover takes on disk. It is made on first need and then extended, and a
+forgery costs one sum of keys and one pairing. `so_it_does_however_many_eras_they_have_ended_since` failed before, with 26 eras.
 
 `so_it_does_if_they_have_gone_past_the_anchor_and_changed_a_key` has whole nodes, and fails without the earlier committees. We did not run that case on real processes.
 

@@ -7,13 +7,10 @@
 use super::{ancestors::finalization_at, letter::lock_form, testimony::finalization_in};
 use crate::node::finalization_of;
 use lattice_ordering::CertifiedBallot;
-use lattice_protocol::{Anchor, Committee, Descent, Digest, Finality, VoteKind, era_of};
+use lattice_protocol::{Anchor, Descent, Digest, Finality, PastVoters, VoteKind, era_of};
 use lattice_store::StoredSuccession;
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, Mutex};
-
-/// So far may a history that was given up have gone past its anchor. Each takes 1 MB among 900 validators.
-const PAST_ERAS: u64 = 24;
+use std::sync::Mutex;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Continuation {
@@ -61,7 +58,7 @@ impl Continuation {
         let present = known.current();
         begun.ballot.kind != VoteKind::Nullify
             && !present.histories().contains(history)
-            && self.is_signed(present, &past.of_era(era_of(begun.ballot.view), known))
+            && self.is_signed(known, past)
             && {
                 let ends = known.handovers(0..present.era());
                 let ends = Vec::from_iter(ends.map_while(|it| Some(it.ok()?.header.digest())));
@@ -71,38 +68,35 @@ impl Continuation {
     }
 
     /// Retired keys may be anyone's by now. So over a third of the present ones must be among the signers.
-    fn is_signed(&self, present: &Committee, signing: &Committee) -> bool {
+    fn is_signed(&self, known: &StoredSuccession, past: &PastCommittees) -> bool {
         let CertifiedBallot { ballot, certificate } = &self.begun;
-        let key = |of: &Committee, seat| of.member(seat).map(|it| it.identity.voting_key);
-        let kept = certificate.signers.iter().filter(|&it| present.seats().contains(it));
-        kept.filter(|&it| key(present, it) == key(signing, it)).count() > present.seats().faulty()
-            && signing.verify_certificate(&ballot.message(&self.history), certificate)
+        let (present, era) = (known.current(), era_of(ballot.view));
+        let message = ballot.message(&self.history);
+        let by_earlier_keys = |voters: &PastVoters| {
+            let kept = certificate.signers.iter().filter(|&seat| voters.has_kept_key(seat, era));
+            kept.count() > present.seats().faulty()
+                && voters.verify_certificate(era, &message, certificate)
+        };
+        // Where that era's keys are not at hand, they may still be the present ones.
+        let earlier = (era < present.era()).then(|| past.ask(known, by_earlier_keys)).flatten();
+        earlier.unwrap_or_else(|| present.verify_certificate(&message, certificate))
     }
 }
 
-/// Those of the last eras, and then the present one. They are worked out once in an era, and only if
-/// someone shows a certificate of an earlier one, since that reads every handover.
+/// They are worked out only once someone shows a certificate of an earlier era, since that reads every
+/// handover.
 #[derive(Default)]
-pub struct PastCommittees(Mutex<Vec<Arc<Committee>>>);
+pub struct PastCommittees(Mutex<Option<PastVoters>>);
 
 impl PastCommittees {
-    /// The present one if that era's is not at hand. It may have the same keys.
-    fn of_era(&self, era: u64, known: &StoredSuccession) -> Arc<Committee> {
-        let present = known.current();
-        let eras = present.era().saturating_sub(PAST_ERAS)..present.era();
-        if !eras.contains(&era) {
-            return present.clone();
+    /// `None` while a handover is damaged.
+    fn ask<T>(&self, known: &StoredSuccession, question: impl Fn(&PastVoters) -> T) -> Option<T> {
+        let (mut kept, era) = (self.0.lock().expect("no holder panics"), known.current().era());
+        kept.take_if(|voters| voters.era() > era);
+        let voters = kept.get_or_insert_with(|| PastVoters::new(known.first()));
+        for handover in known.handovers(voters.era()..era).map_while(Result::ok) {
+            voters.follow(&handover);
         }
-        let mut past = self.0.lock().expect("no holder panics");
-        if past.last().is_none_or(|last| last.era() != present.era()) {
-            past.clear();
-            let mut committee = known.first().clone();
-            for handover in known.handovers(0..eras.end).map_while(Result::ok) {
-                past.extend(eras.contains(&committee.era()).then(|| committee.clone()));
-                _ = Committee::follow(&mut committee, &handover);
-            }
-            past.push(present.clone());
-        }
-        past.iter().find(|it| it.era() == era).unwrap_or(present).clone()
+        (voters.era() == era).then(|| question(voters))
     }
 }

@@ -5,7 +5,7 @@ use lattice_node::{
     Continuation, Message, Node, Tap, Testimony, Wait, anchor_in, begin_log, check_history,
     find_seat_beside_clients,
 };
-use lattice_protocol::{Anchor, Change, Committee, Secret, ValidatorId, VoteKind};
+use lattice_protocol::{Anchor, Change, Committee, Rules, Secret, ValidatorId, VoteKind};
 use lattice_store::{MemoryDisk, MemorySigningDisk};
 use std::{ops::Range, sync::Arc};
 
@@ -216,8 +216,9 @@ async fn a_node_without_a_seat_passes_a_client_s_proof_on() {
     assert!(!do_they_go_on_with(&mut cluster, first, snapshots).await);
 }
 
-/// The old history goes past the anchor, and so many of the three rotate their keys there.
-async fn do_they_go_on_with_other_keys(rotations: ValidatorId) -> bool {
+/// The old history goes past the anchor, and so many of the three rotate their keys there. So many further
+/// eras follow.
+async fn do_they_go_on_with_other_keys(rotations: ValidatorId, eras: u64) -> bool {
     let mut cluster = Cluster::started(1);
     for node in 0..3 {
         cluster.kill(node);
@@ -233,6 +234,15 @@ async fn do_they_go_on_with_other_keys(rotations: ValidatorId) -> bool {
         cluster.propose(validator, vec![Change::Keys { validator, identity }]).await;
     }
     cluster.await_changes().await;
+    let last_era = cluster.node(0).succession().current().era() + eras;
+    for step in 1.. {
+        if cluster.node(0).succession().current().era() >= last_era {
+            break;
+        }
+        let rules = Rules { floor_us: 90_000 + step, ..cluster.committee.rules().clone() };
+        cluster.pass_motion(vec![Change::Rules(rules)]).await;
+        cluster.await_changes().await;
+    }
     let snapshots = snapshots_of(&cluster);
     (0..4).for_each(|node| cluster.kill(node));
     cluster.machines[WITNESS].disk = folder.clone();
@@ -245,14 +255,19 @@ async fn do_they_go_on_with_other_keys(rotations: ValidatorId) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn so_it_does_if_they_have_gone_past_the_anchor_and_changed_a_key() {
-    assert!(!do_they_go_on_with_other_keys(1).await);
+    assert!(!do_they_go_on_with_other_keys(1, 0).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_however_many_eras_they_have_ended_since() {
+    assert!(!do_they_go_on_with_other_keys(1, 26).await);
 }
 
 /// One liar and the retired keys could have made the same proof (`journal/proof-of-a-continuation.md`).
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the old history goes on")]
 async fn known_issue_k43_so_it_does_if_they_have_changed_most_keys() {
-    assert!(!do_they_go_on_with_other_keys(3).await, "the old history goes on");
+    assert!(!do_they_go_on_with_other_keys(3, 0).await, "the old history goes on");
 }
 
 /// As a power cut can leave a node, it has no finalization of the last batches.

@@ -18,7 +18,7 @@ pub(crate) struct VotingKeys {
     total: AggregatePublicKey,
 }
 
-fn sum<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> AggregatePublicKey {
+pub(crate) fn sum<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> AggregatePublicKey {
     let points = Vec::from_iter(keys.into_iter().map(|&key| blst_p2_affine::from(key)));
     match points.is_empty() {
         true => AggregatePublicKey::from_public_key(&PublicKey::default()),
@@ -30,6 +30,10 @@ impl VotingKeys {
     pub fn new(keys: Vec<PublicKey>) -> Self {
         let group_sums = Vec::from_iter(keys.chunks(GROUP).map(|it| sum(it).to_public_key()));
         Self { keys, total: sum(&group_sums), group_sums }
+    }
+
+    pub fn get(&self, seat: usize) -> PublicKey {
+        self.keys[seat]
     }
 
     /// Seats between the last one and this become vacant ones.
