@@ -1,6 +1,6 @@
 //! What blocks that were open at a handover began with, kept until they have their verdicts (G6).
 
-use crate::{blocks::Blocks, roster::take_share, rulebook::FormerRules};
+use crate::{OpenBlock, blocks::Blocks, roster::take_share, rulebook::FormerRules};
 use lattice_protocol::{BlockRef, Rules, ValidatorId, Work};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +30,11 @@ impl Leaver {
 }
 
 impl Legacy {
+    /// Whether it is from before protocol 5, so that honest lanes may have signed plain reports on it.
+    pub fn predates_bands(&self, open: &OpenBlock) -> bool {
+        open.logged_us.max(1) <= self.plain_until_us
+    }
+
     pub fn keep_rules(&mut self, rules: Rules, now_us: u64) {
         self.rules.push((now_us, rules));
     }

@@ -263,30 +263,66 @@ fn known_issue_k36_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed()
     assert_eq!(free, [0; 0], "lying backers go free");
 }
 
-/// Validator 0 has vouched for the block. Validator 1's old lane has signed a timeout, which is in the log
-/// or comes only after the upgrade.
-#[test]
-fn an_earlier_protocols_honest_objector_is_neither_slashed_nor_benched() {
+/// Validator 0 has vouched for a good block, and validator 1's old lane has signed a timeout.
+fn after_an_old_objection(was_counted: bool) -> Verdict {
     let (vouch, objection) =
         (evidence(0, Role::Backer, valid(990)), evidence(1, Role::Checker, timeout()));
-    for reports in [vec![vouch, objection], vec![vouch]] {
-        let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
-        net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
-        let mut verdicts = net.log(&[report(1, block, timeout())]).verdicts;
-        verdicts.extend(net.read_all(&[2, 3], block, valid(990)).verdicts);
-        verdicts.extend(net.report_all(&[2, 3], block, valid(990).guarded()).verdicts);
-        let [verdict] = &verdicts[..] else { panic!("{verdicts:?}") };
-        assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
-        assert_eq!(
-            (verdict.reason, verdict.alarm),
-            (Some(Reason::Unchecked), Some(Alarm::Unchecked))
-        );
-        assert!(!verdict.disputed && (0..4).all(|it| net.benched(it).is_none()));
+    let reports = if was_counted { vec![vouch, objection] } else { vec![vouch] };
+    let (mut net, block) = (Net::cold(rules(4, 1, 1)), block(0, 0).reference());
+    net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, reports)).into();
+    let mut verdicts = net.log(&[report(1, block, timeout())]).verdicts;
+    verdicts.extend(net.read_all(&[2, 3], block, valid(990)).verdicts);
+    verdicts.extend(net.report_all(&[2, 3], block, valid(990).guarded()).verdicts);
+    let [verdict] = &verdicts[..] else { panic!("{verdicts:?}") };
+    assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
+    assert!(!verdict.disputed && (0..4).all(|it| net.benched(it).is_none()));
 
-        // Blocks that are logged from now on have their disputes.
-        net.submit();
-        let (later, _, objector) = net.disputed(Class::Short);
-        let verdicts = net.report_all(&net.unreported(later), later, valid(400).guarded()).verdicts;
-        assert_eq!(verdicts[0].slashed, [objector]);
+    // Blocks that are logged from now on have their disputes.
+    net.submit();
+    let (later, _, objector) = net.disputed(Class::Short);
+    let ended = net.report_all(&net.unreported(later), later, valid(400).guarded()).verdicts;
+    assert_eq!(ended[0].slashed, [objector]);
+    verdict.clone()
+}
+
+/// P3 forbids the acceptance without a slash, and P6 the slash (`journal/disputes-that-old-lanes-left-open.md`).
+#[test]
+fn an_earlier_protocols_honest_objector_is_neither_slashed_nor_benched() {
+    let verdict = after_an_old_objection(true);
+    assert_eq!((verdict.reason, verdict.alarm), (Some(Reason::Unchecked), Some(Alarm::Unchecked)));
+}
+
+#[test]
+fn an_objection_that_comes_after_the_upgrade_rejects_no_good_block_from_before_it() {
+    let verdict = after_an_old_objection(false);
+    assert_eq!((verdict.decision, verdict.alarm), (Accept, None));
+}
+
+/// Protocols 1 and 2 opened one when no checker was left to draw.
+#[test]
+fn an_old_dispute_without_an_objection_is_decided_by_the_votes() {
+    for rules in networks() {
+        for (truth, decision) in [(valid(400), Accept), (overrun(), Reject)] {
+            let mut old = inherit(&rules, 5, vouches(&rules));
+            let open = &mut old.open_blocks[0];
+            open.dispute =
+                Some(old::Dispute { number: 0, opener: None, opened_us: open.logged_us });
+            assert_eq!(carry_on(old, truth), (decision, vec![]), "{rules:?}");
+        }
     }
+}
+
+/// The block is first logged after the upgrade. An old lane may have signed the timeout for a batch that
+/// was lost, or a liar may have signed it just now: the bytes are the same, and the liar must be slashed.
+#[test]
+#[should_panic(expected = "an honest lane is slashed")]
+fn known_issue_k3_an_old_lanes_report_for_a_lost_batch_slashes_no_one() {
+    let mut net = Net::cold(rules(4, 1, 1));
+    let mut old = inherit(&rules(4, 1, 1), 5, Vec::new());
+    old.open_blocks.clear();
+    net.ledger = Inheritance::from(old).into();
+    net.wait(1);
+    let (block, _, objector) = net.disputed(Class::Short);
+    let verdicts = net.report_all(&net.unreported(block), block, valid(400).guarded()).verdicts;
+    assert!(!verdicts[0].slashed.contains(&objector), "an honest lane is slashed");
 }

@@ -9,6 +9,7 @@ mod histories;
 mod links;
 mod outbox;
 mod petitions;
+mod storage;
 mod upkeep;
 mod waiting_blocks;
 
