@@ -9,3 +9,88 @@ a doubled wait before, and no real network has been offered this rate at this si
 
 The simulator expects 76 ms of CPU a second for each validator, and real nodes have cost up to twice its figure. The lanes need 40 cores at a CPU share of 0.02. That is 200 cores before the
 machines' own networking. Hosts over 60% busy have spoiled earlier figures, and a host's validators all work at the same moment, so we take 120 machines of four cores.
+
+## How it is measured
+
+Each test validator notes when every block passes each step (`crates/testnet/src/trace.rs`), and writes that for all bad or disputed blocks and about 200 others. `python -m lab.phases` first
+sums each block up over its machines, as the time when half, 90% and the last had taken a step. Each cell then gives the median block and the 99th percentile. With 51 disputes, that is the slowest.
+
+**The limit** is counted for each traced block, as if all began on hearing of it and nothing queued. It is six hops of 88 ms (to everyone, to the leader, and two rounds of votes, each to the farthest
+of the median validator's nearest quorum), the median fetch, and the run on the last machine that is needed. For a dispute that is the quorum's slowest, and an overlong block stops at `depth`.
+
+Building this showed a fault of the harness. A scenario's fetch ended only at the next height, while a real node's fetcher hands a block to its lanes at once. Mending that took 0.7 s off
+both simulated p99s of 15 s of `world-calm` (5.7 and 5.3 s before). That is no gain of the product, so all "before" figures here are from after it.
+
+## Before the speed work
+
+One run of `world-storm` for 60 s, at `dc8de845`, with seed 9201 and a CPU share of 0.03. The median host was 51% busy and the busiest 90%, which is over our 60%. P1 to P7 held, and all 26 bad blocks were punished.
+The network delivered 159 of the 250 blocks a second.
+
+Disputed blocks, 51 traced: waits of 10.06 / 43.33 s, limits of 0.66 / 2.07 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 1.63 / 39.53 | 1.89 / 39.62 | 2.45 / 40.27 |
+| It is asked to run it | 734 | 6.01 / 40.24 | 8.36 / 42.30 | 9.01 / 43.08 |
+| It has the data | 734 | 6.16 / 40.42 | 8.53 / 42.47 | 9.15 / 43.14 |
+| A lane begins | 734 | 6.16 / 40.43 | 8.54 / 42.47 | 9.15 / 43.14 |
+| The lane answers | 730 | 6.38 / 42.29 | 8.70 / 42.38 | 9.68 / 43.31 |
+| It sees its answer in the log | 73 | 7.33 / 41.46 | 7.94 / 42.05 | 8.56 / 42.10 |
+| It sees the class | 993 | 6.10 / 41.99 | 6.34 / 42.05 | 6.82 / 43.27 |
+| It sees the dispute | 993 | 6.10 / 42.29 | 6.34 / 42.36 | 6.93 / 43.27 |
+| It reports | 729 | 7.45 / 42.30 | 8.70 / 42.40 | 9.68 / 43.31 |
+| It sees its report in the log | 574 | 8.71 / 42.78 | 8.86 / 42.83 | 9.27 / 42.95 |
+| It sees the verdict in the log | 993 | 9.59 / 43.02 | 9.70 / 43.08 | 10.24 / 43.55 |
+| The client has the verdict | | | | 10.06 / 43.33 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 12.77 | 12.81 |
+| Waiting to be asked | 2.35 | 3.04 |
+| Fetching data | 0.15 | 0.17 |
+| Waiting for a lane | 0.01 | 0.03 |
+| Running, or sharing its lane | 1.22 | 1.21 |
+| Waiting to be allowed to report, or running on | 0.48 | 0.28 |
+| Done, and waiting for others | 0.40 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.84 | 1.19 |
+
+Undisputed blocks, 187 traced: waits of 14.83 / 41.99 s, limits of 0.71 / 1.28 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 11.80 / 39.48 | 11.95 / 39.58 | 13.28 / 40.39 |
+| It is asked to run it | 43 | 11.82 / 39.49 | 11.93 / 39.61 | 12.90 / 40.67 |
+| It has the data | 43 | 11.97 / 39.63 | 12.18 / 39.84 | 13.04 / 40.86 |
+| A lane begins | 43 | 11.98 / 39.65 | 12.20 / 40.22 | 13.34 / 41.30 |
+| The lane answers | 43 | 12.09 / 39.74 | 12.52 / 40.44 | 13.67 / 41.53 |
+| It sees its answer in the log | 36 | 13.32 / 40.87 | 13.42 / 40.96 | 13.66 / 41.25 |
+| It sees the verdict in the log | 993 | 14.15 / 41.59 | 14.28 / 41.69 | 15.09 / 42.32 |
+| The client has the verdict | | | | 14.83 / 41.99 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 17.87 | 17.97 |
+| Waiting to be asked | 0.04 | 0.41 |
+| Fetching data | 0.15 | 0.18 |
+| Waiting for a lane | 0.08 | 0.36 |
+| Running, or sharing its lane | 0.15 | 0.37 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 0.57 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.98 | 1.70 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 28.9 | 45.8 | 60.9 |
+| A core, beside the lanes | 12.5 | 14.7 | 20.6 |
+| The uplink sending | 4.1 | 7.2 | 10.0 |
+| The disk syncing | 3.4 | 7.1 | 12.0 |
+
+**Machines mostly waited, and for the log.** Lanes were 29% busy, and uplinks 4%. A height took 680 ms: the leader's pause 245, travel 107, from the first piece to the vote 244, and the quorum 118.
+At 6,000 entries a height and 42 a block, that is 210 blocks a second before any dispute. The simulator had expected a p99 of 15 s, so it was again nearly three times too hopeful.
+
+**Behind that backlog lie three more waits.**
+- A checker's answer took 1.2 s to be seen in the log, and a height's pause and its way to a vote were each longer than crossing the world.
+- A dispute's reporters waited 2.35 s to be asked, and 0.5 s to be allowed to report, against 1.2 s of running. Its last tenth was last because it was asked late. Its machines were hardly slower.
+- An ordinary block's last tenth was asked late (0.41 s), queued (0.36 s) and ran on machines 1.7 times as slow (0.37 s), in about equal parts.
+
+So the order of work is how they coordinate, first: fewer signatures and bytes in the log, shorter heights, and asking a dispute's machines sooner. Only then does the tail matter.
