@@ -15,7 +15,7 @@ machines' own networking. Hosts over 60% busy have spoiled earlier figures, and 
 Each test validator notes when every block passes each step (`crates/testnet/src/trace.rs`), and writes that for all bad or disputed blocks and about 200 others. `python -m lab.phases` first
 sums each block up over its machines, as the time when half, 90% and the last had taken a step. Each cell then gives the median block and the 99th percentile. With 51 disputes, that is the slowest.
 
-**The limit** is counted for each traced block, as if all began on hearing of it and nothing queued. It is six hops of 88 ms (to everyone, to the leader, and two rounds of votes, each to the farthest
+**The limit** is counted for each traced block, as if all began on hearing of it and nothing queued. It is six hops of 47 ms (to everyone, to the leader, and two rounds of votes, each to the farthest
 of the median validator's nearest quorum), the median fetch, and the run on the last machine that is needed. For a dispute that is the quorum's slowest, and an overlong block stops at `depth`.
 
 Building this showed a fault of the harness. A scenario's fetch ended only at the next height, while a real node's fetcher hands a block to its lanes at once. Mending that took 0.7 s off
@@ -85,7 +85,7 @@ Undisputed blocks, 187 traced: waits of 14.83 / 41.99 s, limits of 0.71 / 1.28 s
 | The uplink sending | 4.1 | 7.2 | 10.0 |
 | The disk syncing | 3.4 | 7.1 | 12.0 |
 
-**Machines mostly waited, and for the log.** Lanes were 29% busy, and uplinks 4%. A height took 680 ms: the leader's pause 245, travel 107, from the first piece to the vote 244, and the quorum 118.
+**Machines mostly waited, and for the log.** Lanes were 29% busy, and uplinks 4%. A height took 680 ms: the leader's pause 245, travel 107, from the first piece to the vote 244, and the quorum 118. A host has eight or nine validators on four cores, and all of them check a batch at the same moment, so about half of the 244 is a wait for a core.
 At 6,000 entries a height and 42 a block, that is 210 blocks a second before any dispute. The simulator had expected a p99 of 15 s, so it was again nearly three times too hopeful.
 
 **Behind that backlog lie three more waits.**
