@@ -3,9 +3,9 @@
     # ci: clock=real cores=3 seconds=240 needs=workspace,wasm-chain
 
 `cores` are kept for it while it runs, and `seconds` is its usual length on 32 cores. `needs` names
-scripts in builds/. `clock=real` says that it fails if it must wait for a core. Such checks have a
-phase of their own, after the builds. The others follow, and get only idle time, unless `pace=full`
-says that a few long threads would then end last. `tier=quick` puts a check in `.ci/run quick`.
+scripts in builds/. `clock=real` says that it fails if it must wait for a core. Other checks get
+only idle time, unless `pace=full` says that a few long threads would then end last. `tier=quick`
+puts a check in `.ci/run quick`.
 """
 
 from collections.abc import Collection
@@ -61,12 +61,10 @@ def parse(path: str, script: str) -> Job:
 def next_job(waiting: Collection[Job], running: Collection[Job], cores: int) -> Job | None:
     """The longest that may start and has room, builds first. One too wide to fit runs alone."""
     unbuilt = {job.path for job in (*waiting, *running) if job.is_build}
-    are_clocks_due = any(job.has_real_clock for job in (*waiting, *running))
     free = cores - sum(job.cores for job in running)
 
     def may_start(job: Job) -> bool:
         awaits_build = unbuilt if job.has_real_clock else unbuilt & job.needs
-        awaits_clocks = are_clocks_due and not (job.is_build or job.has_real_clock)
-        return not (awaits_build or awaits_clocks) and min(job.cores, cores) <= free
+        return not awaits_build and min(job.cores, cores) <= free
 
     return max(filter(may_start, waiting), key=lambda it: (it.is_build, it.seconds), default=None)

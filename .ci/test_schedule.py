@@ -21,11 +21,6 @@ class Order(unittest.TestCase):
     def test_a_real_clock_waits_for_every_build(self) -> None:
         self.assertIsNone(next_job([LONG], [OTHER_BUILD], 8))
 
-    def test_no_simulation_runs_beside_a_real_clock(self) -> None:
-        self.assertIsNone(next_job([SEEDS], [SHORT], 32))
-        self.assertIsNone(next_job([SEEDS, SHORT], [OTHER_BUILD], 32))
-        self.assertEqual(next_job([SEEDS, SHORT], [], 32), SHORT)
-
     def test_no_core_is_promised_twice(self) -> None:
         self.assertIsNone(next_job([SHORT], [LONG], 8))
         self.assertEqual(next_job([SHORT], [LONG], 9), SHORT)
