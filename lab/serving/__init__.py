@@ -1,0 +1,1 @@
+"""Times what a network serves at 250 verdicts a second."""
