@@ -13,7 +13,7 @@ pub use hardware::{Corruption, Hardware, TEST_SHARD};
 pub use load::Load;
 
 use ballast::Ballast;
-use lattice_execution::{CpuShare, Executor, LocalError};
+use lattice_execution::{CpuShare, Executor, LocalError, Stopwatch};
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
 
@@ -55,6 +55,12 @@ impl<L: Load, C: Clock> Machine<L, C> {
         let test_block = Block { result: load::result::<L>(&block), ..block };
         Self { load, hardware, ballast, test_block, share, probe_calls: 0, probe_slowness: 1.0 }
     }
+
+    /// No other clock shows its probes.
+    pub fn timed(self) -> Stopwatch<Self> {
+        let (clock, share) = (ballast::cpu_time_with_probes, self.share);
+        Stopwatch::on(lattice_execution::Clock::Virtual(clock), self, share)
+    }
 }
 
 impl<L: Load, C: Clock> Executor for Machine<L, C> {
@@ -92,7 +98,6 @@ impl<L: Load, C: Clock> Executor for Machine<L, C> {
         // Jitter belongs to a whole probe: between its chunks it would be filtered out as noise.
         if self.probe_calls.is_multiple_of(self.share.probe_calls()) {
             self.probe_slowness = self.hardware.draw_probe_slowness();
-            self.ballast.start_afresh();
         }
         self.probe_calls += 1;
         self.ballast.probe(self.probe_slowness);

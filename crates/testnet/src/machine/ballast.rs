@@ -8,7 +8,7 @@
 
 use super::{Load, MEDIAN_STEPS};
 use lattice_execution::{CHUNKS, CpuShare, LocalError, probe_ns, thread_cpu_time};
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 /// The median machine's probe, where steps go by the clock.
 const PROBE: Duration = Duration::from_micros(600);
@@ -20,6 +20,17 @@ const FINEST: Duration = Duration::from_nanos(250);
 /// A call that begins this soon after the last should have ended pays for the time between, which
 /// went into reading clocks. At a small share that would be a fifth of a block.
 const LONGEST_GAP: Duration = Duration::from_micros(10);
+
+thread_local! {
+    /// What this lane's probes have been said to take, where steps go by the clock.
+    static PROBED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The clock that a test machine is timed by. No share scales a probe down, so burning one would cost
+/// several times as much as a short block does.
+pub(super) fn cpu_time_with_probes() -> Duration {
+    thread_cpu_time() + PROBED.get()
+}
 
 fn is_counted(share: CpuShare, host_noise: bool) -> bool {
     host_noise || share == CpuShare::FULL
@@ -83,17 +94,13 @@ impl<L: Load> Ballast<L> {
         Ok(())
     }
 
-    /// The next call pays for no gap. A probe goes by its quickest call, and the time before its
-    /// first is not timed.
-    pub fn start_afresh(&mut self) {
-        self.end = Duration::ZERO;
-    }
-
     /// One call of a probe.
     pub fn probe(&mut self, slowness: f64) {
+        // The next call must not pay for this one's gap.
+        self.end = Duration::ZERO;
         match self.is_counted {
             true => L::take_steps(&mut self.run, (L::PROBE_STEPS as f64 * slowness) as u64),
-            false => self.burn_until(self.start() + PROBE.mul_f64(slowness) / CHUNKS as u32),
+            false => PROBED.set(PROBED.get() + PROBE.mul_f64(slowness) / CHUNKS as u32),
         }
     }
 

@@ -3,9 +3,7 @@ use crate::{
     plan::Plan,
     scenario::{Scenario, WorkloadName},
 };
-use lattice_execution::{
-    Chain, Maze, Meter, Slice, Stopwatch, Workload, counted_us, thread_cpu_time,
-};
+use lattice_execution::{Chain, Maze, Meter, Slice, Workload, counted_us, thread_cpu_time};
 use std::cell::Cell;
 
 const SALT: HexBytes<32> = HexBytes([3; 32]);
@@ -87,7 +85,7 @@ fn seconds_of_a_block<L: Load>(share: CpuShare) -> [f64; 3] {
     let machine = Machine::<L, _>::new(Hardware::new(&plan, 0, || Duration::ZERO), share);
     let Sizing { steps_per_s, probe_ns: reference_ns } = Sizing::of::<L>(share, false);
     let units = L::units_for(2 * steps_per_s, &SALT);
-    let mut stopwatch = Stopwatch::new(machine, share);
+    let mut stopwatch = machine.timed();
     let block = Block { shard: 1, slot: 0, units, salt: SALT, result: SALT };
     let (mut run, start) = (stopwatch.begin(&block).unwrap(), thread_cpu_time());
     let mut slices = Vec::<Slice>::new();
