@@ -11,22 +11,21 @@ const LATELY: Duration = Duration::from_secs(15);
 
 /// The shards of which bad blocks hold half of the places or more (E1). More lanes would not help them.
 pub fn held_shards(ledger: &Ledger) -> impl Iterator<Item = u16> {
-    let mut undisputed = vec![0; ledger.rules().shards.into()];
-    for open in ledger.moving_blocks().filter(|open| open.dispute().is_none()) {
-        undisputed[usize::from(open.block.shard)] += 1;
-    }
-    let is_held = |&(shard, open): &(u16, usize)| {
-        open <= OWN_PLACES / 2
-            && ledger.used_places(shard) >= open + OWN_PLACES / 2
-            && !ledger.is_held_up_by_data(shard)
-    };
-    (0..).zip(undisputed).filter(is_held).map(|(shard, _)| shard)
+    (0..ledger.rules().shards).filter(|&shard| is_held(ledger, shard))
+}
+
+fn is_held(ledger: &Ledger, shard: u16) -> bool {
+    let moving = ledger.open_blocks_of(shard).filter(|open| !open.waits_for_data());
+    let open = moving.filter(|open| open.dispute().is_none()).count();
+    open <= OWN_PLACES / 2
+        && ledger.used_places(shard) >= open + OWN_PLACES / 2
+        && !ledger.is_held_up_by_data(shard)
 }
 
 /// Whether the shard's own blocks are why it has no room.
 pub fn is_own_fault(ledger: &Ledger, shard: u16) -> bool {
     let waiting = ledger.open_blocks_of(shard).filter(|open| open.waits_for_data());
-    waiting.count() >= OWN_PLACES || held_shards(ledger).any(|held| held == shard)
+    waiting.count() >= OWN_PLACES || (shard < ledger.rules().shards && is_held(ledger, shard))
 }
 
 /// Names the block that has waited for its data for longest, once that is long.
