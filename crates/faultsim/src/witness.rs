@@ -3,7 +3,7 @@
 use crate::drive::Drive;
 use lattice_node::{Fetch, Item, Message, Tap};
 use lattice_ordering::{self as ordering, Ballot};
-use lattice_protocol::{Entry, ValidatorId, VoteKind};
+use lattice_protocol::{Entry, Sheet, Signed, ValidatorId, VoteKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 /// Something that left a node.
@@ -72,6 +72,10 @@ impl Witness {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
                 Some((Fuse::Entry, own.copied().map(Deed::Signed).collect()))
             }
+            // It is not synced, so the power takes it from its author's memory.
+            Message::Sheet(brief) => {
+                (brief.validator == self.me).then(|| (Fuse::Entry, Vec::new()))
+            }
             _ => None,
         }
     }
@@ -116,6 +120,10 @@ impl Tap for Witness {
             Some(liar) => liar.outbound(to, message),
             None => vec![(to, message)],
         }
+    }
+
+    fn vouching(&mut self, sheet: &Signed<Sheet>) {
+        self.liar.iter_mut().for_each(|liar| liar.vouching(sheet));
     }
 
     fn shunned(&mut self, peer: ValidatorId, how: &str) {

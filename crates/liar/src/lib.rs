@@ -3,7 +3,9 @@
 
 use lattice_node::Message;
 use lattice_ordering::{Ballot, Batch, Proposal, Vote};
-use lattice_protocol::{BlockReading, Digest, Entry, Reading, Report, Secret, ValidatorId};
+use lattice_protocol::{
+    BlockReading, BriefSheet, Digest, Entry, Reading, Report, Secret, Sheet, ValidatorId,
+};
 
 /// What a [`lattice_node::Tap`] sends in place of one message.
 pub type Sends = Vec<(Vec<ValidatorId>, Message)>;
@@ -50,14 +52,18 @@ impl Signer {
         Some(Entry::Report(self.secret.sign(&self.network, second)))
     }
 
+    /// Takes the place of any earlier sheet with this `serial`.
+    pub fn sheet(&self, sheet: Sheet, serial: u64) -> Message {
+        Message::Sheet(BriefSheet::of(&self.secret.sign(&self.network, sheet), serial, |_| false))
+    }
+
     /// A second version of `entry`, if that is its own reading.
     pub fn second_reading(
         &self,
         entry: &Entry,
         reread: impl FnOnce(Reading) -> Reading,
     ) -> Option<Entry> {
-        let Entry::Reading(signed) = entry else { return None };
-        let first = Some(signed.message).filter(|read| read.validator == self.me)?;
+        let first = *entry.as_reading().filter(|read| read.validator == self.me)?;
         let second = BlockReading { reading: reread(first.reading), ..first };
         Some(Entry::Reading(self.secret.sign(&self.network, second)))
     }

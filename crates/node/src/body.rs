@@ -2,13 +2,13 @@
 
 use crate::petitions::fit_a_batch;
 use bytes::Bytes;
-use lattice_ledger::max_entries;
+use lattice_ledger::{max_signatures, max_vouches};
 use lattice_protocol::{
-    Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Petition, Reading, Report, Seats,
-    Secret, Signature, Signed, Signers, ValidatorId,
+    Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Link, Petition, Reading, Report,
+    Seats, Secret, Sheet, Signature, Signed, Signers, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 /// In any network. It fits a proposal, and a page of history beside the shorter batches before it.
 pub const MAX_BODY_BYTES: usize = 768 << 10;
@@ -16,20 +16,15 @@ pub const MAX_BODY_BYTES: usize = 768 << 10;
 const LONGEST_ENTRY_BYTES: usize = 147;
 /// The most petitions, the beacon and the skipped validators.
 const MOST_OTHER_BYTES: usize = 32 << 10;
-/// A signed report, about.
-const USUAL_ENTRY_BYTES: usize = 120;
-/// What a leader may log however thin its line is.
-const FEWEST_ENTRIES: usize = 32;
-
-/// How many entries a leader takes if the lines have room for so many bytes.
-pub fn entries_in(bytes: usize) -> usize {
-    (bytes / USUAL_ENTRY_BYTES).max(FEWEST_ENTRIES)
-}
+/// A line of a sheet whose numbers are the largest, and its block in the table.
+const LONGEST_LINE_BYTES: usize = 66;
 
 pub struct Body {
     encoded_bytes: usize,
     beacon: Beacon,
+    /// Those with signatures of their own, and then the lines of the sheets.
     pub entries: Vec<Entry>,
+    sheets: Vec<Signed<Sheet>>,
     pub petitions: Vec<Petition>,
     /// The validators whom the leader would have later walks skip, ascending.
     pub skipped: Vec<ValidatorId>,
@@ -75,15 +70,69 @@ impl Entries {
     }
 }
 
-/// The room that these entries take in a batch.
+/// Each block is named once, and lines refer to it by its index.
+#[derive(Serialize, Deserialize)]
+struct Sheets {
+    blocks: Vec<BlockRef>,
+    sheets: Vec<PackedSheet>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedSheet {
+    validator: ValidatorId,
+    front: Option<Link>,
+    lines: Vec<(u32, Reading)>,
+    signature: Signature,
+}
+
+impl Sheets {
+    fn of(sheets: &[Signed<Sheet>]) -> Self {
+        let (mut blocks, mut indices) = (Vec::new(), HashMap::new());
+        let mut index = |block: BlockRef| {
+            *indices.entry(block).or_insert_with(|| {
+                blocks.push(block);
+                blocks.len() as u32 - 1
+            })
+        };
+        let pack = |Signed { message: sheet, signature }: &Signed<Sheet>| PackedSheet {
+            validator: sheet.validator,
+            front: sheet.front,
+            lines: sheet.lines.iter().map(|&(block, reading)| (index(block), reading)).collect(),
+            signature: *signature,
+        };
+        let sheets = sheets.iter().map(pack).collect();
+        Self { blocks, sheets }
+    }
+
+    fn unpack(self) -> Option<Vec<Signed<Sheet>>> {
+        let line = |(index, reading)| Some((*self.blocks.get(index as usize)?, reading));
+        let unpack = |PackedSheet { validator, front, lines, signature }| {
+            let lines = lines.into_iter().map(line).collect::<Option<_>>()?;
+            Some(Signed { message: Sheet { validator, front, lines }, signature })
+        };
+        self.sheets.into_iter().map(unpack).collect()
+    }
+}
+
+/// The room that these entries take in a batch, where each sheet has lost some of its front.
 pub fn body_bytes(entries: &[Entry]) -> usize {
-    postcard::to_stdvec(&Entries::of(entries)).expect("entries are plain data").len()
+    let (vouches, alone): (Vec<Entry>, Vec<_>) = entries.iter().partition(|it| it.is_in_a_sheet());
+    let sheets = vouches.chunk_by(|a, b| a.validator() == b.validator()).map(|vouches| {
+        let lines = vouches.iter().filter_map(Entry::as_reading).map(|it| (it.block, it.reading));
+        let (validator, front) =
+            (vouches[0].validator().unwrap_or_default(), Some(Link::default()));
+        let message = Sheet { validator, front, lines: lines.collect() };
+        Signed { message, signature: Signature::default() }
+    });
+    let both = (Entries::of(&alone), Sheets::of(&Vec::from_iter(sheets)));
+    postcard::to_stdvec(&both).expect("entries are plain data").len()
 }
 
 #[derive(Serialize, Deserialize)]
 struct Packed {
     beacon: Beacon,
     entries: Entries,
+    sheets: Sheets,
     petitions: Vec<Petition>,
     /// One bit for each validator.
     skipped: Signers,
@@ -97,7 +146,7 @@ impl Body {
         network: &Digest,
         view: u64,
         leader: &Secret,
-        entries: &[Entry],
+        (entries, sheets): (&[Entry], &[Signed<Sheet>]),
         petitions: &[Petition],
         skipped: &[ValidatorId],
         is_crowded: bool,
@@ -106,6 +155,7 @@ impl Body {
         let packed = Packed {
             beacon,
             entries: Entries::of(entries),
+            sheets: Sheets::of(sheets),
             petitions: petitions.to_vec(),
             skipped: skipped.iter().copied().collect(),
             is_crowded,
@@ -135,6 +185,7 @@ impl Body {
         let Packed {
             beacon,
             entries: Entries { others: mut entries, reports, readings },
+            sheets,
             petitions,
             skipped,
             is_crowded,
@@ -152,7 +203,10 @@ impl Body {
                 Entry::Reading(Signed { message, signature })
             }));
         }
+        let sheets = sheets.unpack()?;
+        entries.extend(sheets.iter().flat_map(|sheet| sheet.message.entries()));
         Some(Self {
+            sheets,
             encoded_bytes: bytes.len(),
             beacon,
             entries,
@@ -167,17 +221,32 @@ impl Body {
     pub fn is_rightly_signed(&self, committee: &Committee, view: u64, leader: ValidatorId) -> bool {
         let draw_key = &committee.genesis().validators[usize::from(leader)].identity.draw_key;
         self.beacon.is_of(draw_key, committee.history(), view)
-            && self.entries.len() <= max_entries(committee.rules())
+            && self.signatures() <= max_signatures(committee.rules())
+            && self.vouches() <= max_vouches(committee.rules())
             && !self.is_padded()
             && self.skips_few_enough(committee.seats())
-            && committee.verify_entries(&self.entries)
+            && self.are_entries_signed(committee)
             && fit_a_batch(&self.petitions)
             && self.petitions.iter().all(|petition| committee.verify_petition(petition).is_ok())
     }
 
+    pub fn are_entries_signed(&self, committee: &Committee) -> bool {
+        let signed_alone = &self.entries[..self.entries.len() - self.vouches()];
+        committee.verify_with_sheets(signed_alone, &self.sheets)
+    }
+
+    fn vouches(&self) -> usize {
+        self.sheets.iter().map(|sheet| sheet.message.lines.len()).sum()
+    }
+
+    fn signatures(&self) -> usize {
+        self.entries.len() - self.vouches() + self.sheets.len()
+    }
+
     /// So a batch's bytes are bounded by its entries, and those by the shards and the validators.
     pub fn is_padded(&self) -> bool {
-        self.encoded_bytes > self.entries.len() * LONGEST_ENTRY_BYTES + MOST_OTHER_BYTES
+        let needed = self.signatures() * LONGEST_ENTRY_BYTES + self.vouches() * LONGEST_LINE_BYTES;
+        self.encoded_bytes > needed + MOST_OTHER_BYTES
     }
 
     fn skips_few_enough(&self, seats: &Seats) -> bool {
@@ -212,7 +281,7 @@ mod tests {
         }));
         let leader = Secret::test_newcomer(0, 0);
         let encode =
-            |entries| Body::encode(&Digest::default(), 1, &leader, entries, &[], &[], false);
+            |entries| Body::encode(&Digest::default(), 1, &leader, (entries, &[]), &[], &[], false);
         assert_eq!(encode(&readings).len(), encode(&reports).len());
         let both = [&reports[..], &readings].concat();
         assert_eq!(Body::decode(&encode(&both)).unwrap().entries, both);

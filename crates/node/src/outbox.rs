@@ -2,16 +2,27 @@
 
 use crate::{
     author::Ledgers,
-    timers::{ENTRY_KEPT_US, RESEND_RETRY},
+    timers::{ENTRY_KEPT_US, LEAST_SHEET_PAUSE, RESEND_RETRY, SHEET_PAUSE_PER_VALIDATOR},
 };
 use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{
+    BlockReading, BlockRef, Entry, MAX_SHEET_LINES, Reading, Signed, ValidatorId,
+};
+use std::time::Duration;
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
 /// A block of an abandoned branch may be logged again at any time, and the lane that has answered it
 /// may not do so again. Only a producer that gives up leaves any behind.
 const MAX_KEPT_FOR_LOST_BLOCKS: usize = 256;
+/// So many lines of a sheet fit a datagram.
+const LINES_A_DATAGRAM: usize = 64;
+
+/// From a sheet of so many lines to the next for the same leader.
+pub fn sheet_pause(validators: usize, lines: usize) -> Duration {
+    let pause = (SHEET_PAUSE_PER_VALIDATOR * validators as u32).max(LEAST_SHEET_PAUSE);
+    pause * lines.div_ceil(LINES_A_DATAGRAM) as u32
+}
 
 struct Pending {
     entry: Entry,
@@ -27,6 +38,25 @@ impl Pending {
     fn new(entry: Entry, added_us: u64) -> Self {
         Self { entry, is_own: false, reply: None, added_us, sent: None }
     }
+
+    fn is_due(&self, leader: ValidatorId, now: Instant) -> bool {
+        let earlier = self.sent.filter(|&(to, ..)| to == leader);
+        earlier
+            .is_none_or(|(_, at, times)| now - at >= RESEND_RETRY.bound(RESEND_RETRY.first * times))
+    }
+
+    fn note_sent(&mut self, leader: ValidatorId, now: Instant) {
+        let earlier = self.sent.filter(|&(to, ..)| to == leader);
+        self.sent = Some((leader, now, earlier.map_or(1, |(.., times)| times + 1)));
+    }
+
+    fn is_own_reading_of(&self, block: BlockRef) -> bool {
+        self.is_own && self.entry.as_reading().is_some_and(|read| read.block == block)
+    }
+
+    fn is_vouch_for(&self, ledger: &Ledger) -> bool {
+        self.entry.is_in_a_sheet() && ledger.wants(&self.entry)
+    }
 }
 
 #[derive(Default)]
@@ -39,15 +69,33 @@ impl Outbox {
         self.pending.len()
     }
 
+    /// Those with signatures of their own.
     pub fn own(&self) -> impl Iterator<Item = &Entry> {
-        self.pending.iter().filter(|pending| pending.is_own).map(|pending| &pending.entry)
+        let own = self.pending.iter().filter(|pending| pending.is_own);
+        own.map(|pending| &pending.entry).filter(|entry| !entry.is_in_a_sheet())
+    }
+
+    pub fn has_own_reading_of(&self, block: BlockRef) -> bool {
+        self.pending.iter().any(|pending| pending.is_own_reading_of(block))
+    }
+
+    /// Each vouch that `sign` signs goes on as an entry by itself. Returns those.
+    pub fn sign_vouches(
+        &mut self,
+        sign: impl Fn(&BlockReading) -> Option<Signed<BlockReading>>,
+    ) -> Vec<Entry> {
+        let signed = self.pending.iter_mut().filter_map(|pending| {
+            let Entry::Vouch(read) = &pending.entry else { return None };
+            (pending.entry, pending.sent) = (Entry::Reading(sign(read)?), None);
+            Some(pending.entry)
+        });
+        signed.collect()
     }
 
     /// The journal can hold a reading under each of two keys, and the new key must not sign both.
     pub fn add_own(&mut self, entry: Entry, now_us: u64) {
-        let read_block = |it: &Entry| it.subject().filter(|_| matches!(it, Entry::Reading(_)));
-        if let Some(block) = read_block(&entry) {
-            self.pending.retain(|it| !it.is_own || read_block(&it.entry) != Some(block));
+        if let Some(read) = entry.as_reading() {
+            self.pending.retain(|it| !it.is_own_reading_of(read.block));
         }
         self.pending.push(Pending { is_own: true, ..Pending::new(entry, now_us) });
     }
@@ -110,7 +158,8 @@ impl Outbox {
 
     /// Answers and drops what the log will not take. `tip` is ahead of `settled` but not final.
     pub fn review(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
-        let has_room = self.own().count() <= MAX_KEPT_FOR_LOST_BLOCKS;
+        let has_room =
+            self.pending.iter().filter(|it| it.is_own).count() <= MAX_KEPT_FOR_LOST_BLOCKS;
         self.pending.retain_mut(|pending| {
             let admissibility = settled.admissibility(&pending.entry);
             if let Entry::Block(block) = &pending.entry
@@ -146,23 +195,43 @@ impl Outbox {
 
     /// What to send `leader` now, given the ledger that it will build on.
     pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Entry> {
-        let pause = |times| RESEND_RETRY.bound(RESEND_RETRY.first * times);
-        let due = self.pending.iter_mut().filter_map(|pending| {
-            let earlier = pending.sent.filter(|&(to, ..)| to == leader);
-            let is_time = earlier.is_none_or(|(_, at, times)| now - at >= pause(times));
-            (is_time && ledger.wants(&pending.entry)).then(|| {
-                pending.sent = Some((leader, now, earlier.map_or(1, |(.., times)| times + 1)));
-                pending.entry
-            })
+        let due = self.pending.iter_mut().filter(|it| {
+            !it.entry.is_in_a_sheet() && it.is_due(leader, now) && ledger.wants(&it.entry)
         });
-        due.collect()
+        let send = |pending: &mut Pending| {
+            pending.note_sent(leader, now);
+            pending.entry
+        };
+        due.map(send).collect()
+    }
+
+    pub fn has_vouch_due(&self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> bool {
+        let lines = self.pending.iter().filter(|it| it.is_vouch_for(ledger));
+        lines.take(MAX_SHEET_LINES).any(|it| it.is_due(leader, now))
+    }
+
+    /// The lines of the next sheet for `leader`.
+    pub fn send_vouches(
+        &mut self,
+        leader: ValidatorId,
+        ledger: &Ledger,
+        now: Instant,
+    ) -> Vec<(BlockRef, Reading)> {
+        let lines = self.pending.iter_mut().filter(|it| it.is_vouch_for(ledger));
+        let send = |pending: &mut Pending| {
+            if pending.is_due(leader, now) {
+                pending.note_sent(leader, now);
+            }
+            pending.entry.as_reading().map(|read| (read.block, read.reading))
+        };
+        lines.take(MAX_SHEET_LINES).filter_map(send).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::{BlockReading, BlockRef, Finding, Reading, Signed};
+    use lattice_protocol::Finding;
 
     #[test]
     fn only_the_later_of_two_own_readings_of_a_block_is_kept() {

@@ -32,6 +32,10 @@ pub const RECOVERY: Duration = secs(2);
 
 /// Between copies to one leader: an entry's grows with each, and a petition's stays the first.
 pub const RESEND_RETRY: Retry = Retry::between(ms(700), ms(4 * 700));
+/// Between one validator's sheets, so that a leader gets at most 20,000 a second.
+pub const SHEET_PAUSE_PER_VALIDATOR: Duration = Duration::from_micros(50);
+/// A small part of a height, in which only a validator's newest sheet is logged.
+pub const LEAST_SHEET_PAUSE: Duration = ms(25);
 /// How often the outbox is looked at while nothing changes, for the sake of those copies.
 pub const TENDED_AT_LEAST_EVERY: Duration = RESEND_RETRY.first.checked_div(2).unwrap();
 /// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.

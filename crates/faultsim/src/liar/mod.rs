@@ -3,6 +3,7 @@
 mod distortion;
 mod double_signing;
 mod relaying;
+mod sheets;
 mod spoiling;
 mod stalling;
 
@@ -11,7 +12,7 @@ use double_signing::DoubleSigner;
 use lattice_liar::{Sends, Signer};
 use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
-use lattice_protocol::{Entry, Finding, Seats, ValidatorId, VoteKind};
+use lattice_protocol::{Entry, Finding, Seats, Sheet, Signed, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use spoiling::Spoiler;
 use std::{sync::Arc, time::Duration};
@@ -46,13 +47,14 @@ pub enum Trick {
     Backslide,
     /// Asks its relays to pass each proposal on again and again.
     Resend,
-    /// Sends hundreds of copies of its entries.
+    /// Sends hundreds of copies of its entries, and fills its sheets with lines that no one wants.
     Stuff,
-    /// Sends false signatures.
+    /// Sends false signatures, and sheets in others' names.
     Forge,
     /// Lies to nodes that are catching up.
     Mislead,
     /// Sends a second version of each reading and report, and puts the guard on some false ones.
+    /// It also hides votes against blocks in its sheets.
     DoubleReport,
     /// Replays old messages and sends absurd ones, in bursts.
     Flood,
@@ -130,6 +132,8 @@ pub struct Liar {
     flooded: Option<Instant>,
     double_signer: DoubleSigner,
     spoiler: Spoiler,
+    /// Its node's latest, in full.
+    sheet: Option<Sheet>,
     /// Leaves with the node's next message.
     waiting: Sends,
     /// The same, once its time has come.
@@ -151,6 +155,7 @@ impl Liar {
             flooded: None,
             double_signer,
             spoiler: Spoiler::default(),
+            sheet: None,
             waiting,
             hoarded,
         }
@@ -183,6 +188,9 @@ impl Liar {
         let is_piece = matches!(message, Message::Ordering(Piece(_)));
         let trick = if is_piece { trick.with_pieces() } else { trick };
         let message = match (trick, message) {
+            (Trick::Stuff | Trick::Forge | Trick::DoubleReport, Message::Sheet(brief)) => {
+                return self.lie_in_sheet(trick, to, brief);
+            }
             (Trick::DoubleSign, message) => return self.double_sign(to, message),
             (Trick::Mispropose, message) => self.mispropose(message),
             (
@@ -211,7 +219,7 @@ impl Liar {
                 return Vec::new();
             }
             (Trick::Whisper, Message::Unlogged(_)) if to != [0] => return Vec::new(),
-            (Trick::Whisper, Message::LeftOut(_)) => return Vec::new(),
+            (Trick::Whisper, Message::LeftOut(_) | Message::Sheet(_)) => return Vec::new(),
             (Trick::Whisper, Message::Entries(mut entries)) => {
                 entries.retain(|entry| entry.subject().is_none());
                 Message::Entries(entries)
@@ -263,9 +271,14 @@ impl Tap for Liar {
             entries.retain(|entry| !is_approval(entry));
         }
         let censors = self.plays(Trick::Censor) || self.plays(Trick::Dawdle);
-        let is_censored = censors && matches!(message, Message::Entries(_) | Message::Waiting(_));
+        let is_censored = censors
+            && matches!(message, Message::Entries(_) | Message::Sheet(_) | Message::Waiting(_));
         let is_uncollected = self.plays(Trick::NeverFinalize) && is_finalize_vote(&message);
         (!is_censored && !is_uncollected).then_some(message)
+    }
+
+    fn vouching(&mut self, sheet: &Signed<Sheet>) {
+        self.sheet = Some(sheet.message.clone());
     }
 
     /// It tells itself the truth, so that it stays alive to lie.

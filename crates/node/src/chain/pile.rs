@@ -52,7 +52,7 @@ mod tests {
     #[test]
     fn a_full_pile_has_room_for_the_largest_networks_empty_first_batch() {
         let (leader, skipped) = (Secret::test_validator(0, 0), Vec::from_iter(1334..2000));
-        let empty = Body::encode(&Digest::default(), 1, &leader, &[], &[], &skipped, true);
+        let empty = Body::encode(&Digest::default(), 1, &leader, (&[], &[]), &[], &skipped, true);
         let pile =
             Pile { batches: MOST_BATCHES, views: STALLED_AFTER_VIEWS, has_batch_to_repeat: false };
         assert!(pile.has_room_for(&empty));

@@ -21,13 +21,14 @@ pub fn replay(
                 let digest = batch.header.digest();
                 chain.hold(batch.clone(), now);
                 done("reading", 0);
-                let entries = Body::decode(&batch.body).map(|it| it.entries).unwrap_or_default();
-                done("decoding", entries.len());
-                let are_signed = genesis.verify_entries(&entries);
-                done(if are_signed { "signatures" } else { "another era's" }, entries.len());
+                let body = Body::decode(&batch.body);
+                let entries = body.as_ref().map_or(0, |it| it.entries.len());
+                done("decoding", entries);
+                let are_signed = body.is_some_and(|it| it.are_entries_signed(genesis));
+                done(if are_signed { "signatures" } else { "another era's" }, entries);
                 if let Lineage::Whole(way) = chain.lineage(digest) {
                     chain.execute_lineage(&way)?;
-                    done("ledger and plan", entries.len());
+                    done("ledger and plan", entries);
                 }
             }
             Record::Certified(certified) => {

@@ -4,7 +4,7 @@ use super::{SNAPSHOT_HEIGHTS, retired::FIRST_UNFROZEN_PROTOCOL, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
 use lattice_frozen::FrozenLedger;
-use lattice_ledger::{Chance, Effects, Ledger, max_entries};
+use lattice_ledger::{Chance, Effects, Ledger};
 use lattice_ordering::{starts_term, term_of};
 use lattice_planner::Planner;
 use lattice_protocol::{
@@ -31,8 +31,6 @@ pub struct State {
     pub drift: Drift,
     /// Like the drift, it is no part of the agreed state. So no proposal or vote waits for it.
     pub planner: LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>,
-    /// For this node's own proposals.
-    pub entry_limit: usize,
     /// The log time of the first height of this leader's term, or of a snapshot within it.
     term_began_us: u64,
     verdicts: Frontier,
@@ -99,7 +97,6 @@ impl State {
         Self {
             header,
             digest: header.digest(),
-            entry_limit: max_entries(ledger.rules()),
             ledger,
             frozen,
             planner: LazyLock::new(Box::new(Planner::default)),
@@ -214,16 +211,10 @@ impl State {
             planner.follow(&ledger, &news);
             planner
         };
-        let entry_limit = self.planner.settings.next_entry_limit(
-            state.ledger.rules(),
-            self.entry_limit,
-            time_us.saturating_sub(self.header.time_us),
-        );
         Self {
             entries,
             effects,
             drift,
-            entry_limit,
             term_began_us: if self.shares_term(view) { self.term_began_us } else { time_us },
             encoded,
             planner: LazyLock::new(Box::new(plan)),

@@ -5,10 +5,12 @@
 
 use super::Node;
 use crate::{
-    Message, petitions,
+    Message,
+    author::in_brief,
+    petitions,
     timers::{FORWARDED_AFTER, FORWARDED_UNTIL},
 };
-use lattice_protocol::{Entry, ValidatorId};
+use lattice_protocol::{Entry, MAX_SHEET_LINES, ValidatorId};
 use tokio::time::Instant;
 
 /// Of one message. A far peer sends the rest again.
@@ -16,6 +18,7 @@ const MOST_FORWARDED: usize = 128;
 /// What checking costs, in pieces of a [`crate::budget::Budget`].
 const SIGNATURE_COST: usize = 16;
 const CHANGE_COST: usize = 1000;
+const LINES_A_PIECE: usize = 4;
 
 impl Node {
     pub(super) fn note_leading(&mut self, now: Instant) {
@@ -48,6 +51,14 @@ impl Node {
                 entries.retain(|entry| ledger.wants(entry));
                 entries.truncate(MOST_FORWARDED);
                 (entries.len(), 0, committee.verify_entries(entries))
+            }
+            Message::Sheet(brief) if brief.lines.len() <= MAX_SHEET_LINES => {
+                self.leading.forwarding.spend(from, brief.lines.len() / LINES_A_PIECE);
+                let mut sheet = brief.in_full(|shard, slot| ledger.block_at(shard, slot))?;
+                let first_wanted = sheet.message.entries().position(|it| ledger.wants(&it))?;
+                sheet.message.drop_front(first_wanted);
+                *brief = in_brief(&sheet, brief.serial, ledger);
+                (1, 0, committee.verify_statement(brief.validator, &sheet).is_ok())
             }
             Message::Waiting(blocks) => {
                 blocks.retain(|&(block, _)| ledger.admissibility(&Entry::Block(block)).may_count());

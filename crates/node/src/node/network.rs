@@ -331,7 +331,7 @@ impl Network {
 }
 
 fn is_offer(message: &Message) -> bool {
-    matches!(message, Message::Entries(_) | Message::Waiting(_))
+    matches!(message, Message::Entries(_) | Message::Sheet(_) | Message::Waiting(_))
 }
 
 /// What any number of nodes may ask of all others, again and again. Other prods come only from a leader.

@@ -6,11 +6,12 @@ use crate::{
     body::{Body, MAX_BODY_BYTES},
     record::Record,
 };
-use lattice_ledger::max_entries;
+use lattice_ledger::{max_signatures, max_vouches};
 use lattice_ordering::{self as ordering, Ballot, CertifiedBallot, Progress, Proposal, Ticket};
 use lattice_protocol::{
-    Approval, BlockRef, Certificate, Change, Entry, Finality, Finding, Hello, HexBytes, Motion,
-    Pass, PassCause, Petition, Proof, Reading, Report, Secret, Signed, Verdict, VoteKind,
+    Approval, BlockRef, BriefSheet, Certificate, Change, Entry, Finality, Finding, Hello, HexBytes,
+    Motion, Pass, PassCause, Petition, Proof, Reading, Report, Secret, Sheet, Signed, Verdict,
+    VoteKind,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -57,6 +58,19 @@ pub fn longest_entries(slot: u32) -> [Entry; 4] {
             signature,
         }),
     ]
+}
+
+/// Its author vouches for these slots.
+fn sheet(validator: u16, slots: std::ops::Range<u32>) -> Signed<Sheet> {
+    let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1 << 20, probe_ns: 1 };
+    let lines = slots.map(|slot| (BlockRef { shard: 0, slot, digest: HexBytes([1; 32]) }, reading));
+    let sheet = Sheet { validator, front: None, lines: lines.collect() };
+    Secret::test_validator(0, validator).sign(COMMITTEE.id(), sheet)
+}
+
+fn body_with(entries: &[Entry], sheets: &[Signed<Sheet>]) -> bytes::Bytes {
+    let leader = Secret::test_validator(0, 0);
+    Body::encode(COMMITTEE.id(), 1, &leader, (entries, sheets), &[], &[], false)
 }
 
 /// The first verdict of a chain, and its proof.
@@ -123,6 +137,7 @@ pub fn one_of_each_message() -> Vec<Message> {
         Message::Unlogged(vec![block(0, 1, 1)]),
         Message::LeftOut(block(0, 1, 1)),
         Message::Stored(digest),
+        Message::Sheet(BriefSheet::of(&sheet(0, 1..3), 1, |block| block.slot == 1)),
         Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {
             transfer: 1,
@@ -159,8 +174,12 @@ fn a_damaged_message_is_refused_or_decodes_to_no_more_than_it_held() {
 
 #[test]
 fn a_damaged_body_is_refused_or_holds_only_what_was_signed() {
-    let entries = [block(0, 1, 1), block(1, 1, 1)];
-    let valid = body(1, &entries);
+    let (mut entries, mut sheets) =
+        (vec![block(0, 1, 1), block(1, 1, 1)], [sheet(1, 0..3), sheet(2, 1..4)]);
+    sheets[0].message.drop_front(1);
+    let valid = body_with(&entries, &sheets);
+    entries.extend(sheets.iter().flat_map(|sheet| sheet.message.entries()));
+    assert_eq!(Body::decode(&valid).unwrap().entries, entries);
     let check =
         |bytes: &[u8]| Body::decode(bytes).filter(|b| b.is_rightly_signed(&COMMITTEE, 1, 0));
     let seed = check(&valid).unwrap().seed();
@@ -174,7 +193,8 @@ fn a_leader_may_skip_a_third_of_the_validators_and_no_stranger() {
     let (network, leader) = (COMMITTEE.id(), Secret::test_validator(0, 0));
     for (skipped, is_fair) in [(&[3][..], true), (&[1, 3], false), (&[4], false)] {
         let body =
-            Body::decode(&Body::encode(network, 1, &leader, &[], &[], skipped, false)).unwrap();
+            Body::decode(&Body::encode(network, 1, &leader, (&[], &[]), &[], skipped, false))
+                .unwrap();
         assert_eq!(body.skipped, skipped);
         assert_eq!(body.is_rightly_signed(&COMMITTEE, 1, 0), is_fair, "{skipped:?}");
     }
@@ -197,8 +217,8 @@ fn the_largest_networks_most_reports_fit_a_body_and_no_longer_body_is_read() {
     report.message.reading =
         Reading { time_us: 12_000_000, ratio_ppm: 10_000_000, ..report.message.reading };
     let largest = lattice_protocol::Rules { validators: 2000, shards: 1024, ..Default::default() };
-    let fullest = body(1, &vec![Entry::Report(report); max_entries(&largest)]);
-    assert_eq!(Body::decode(&fullest).unwrap().entries.len(), max_entries(&largest));
+    let fullest = body(1, &vec![Entry::Report(report); max_signatures(&largest)]);
+    assert_eq!(Body::decode(&fullest).unwrap().entries.len(), max_signatures(&largest));
     assert!(Body::decode(&[&fullest[..], &vec![0; MAX_BODY_BYTES]].concat()).is_none());
 }
 
@@ -208,8 +228,28 @@ fn a_body_with_more_than_the_most_entries_gets_no_vote() {
         let body = Body::decode(&body(1, &vec![block(0, 1, 1); count])).unwrap();
         body.is_rightly_signed(&COMMITTEE, 1, 0)
     };
-    let most = max_entries(COMMITTEE.rules());
+    let most = max_signatures(COMMITTEE.rules());
     assert!(is_approved(most) && !is_approved(most + 1));
+}
+
+#[test]
+fn sheets_count_among_a_bodys_signatures_and_their_lines_have_a_limit_of_their_own() {
+    let is_approved = |blocks, lines: usize| {
+        let body = body_with(&vec![block(0, 1, 1); blocks], &[sheet(1, 0..lines as u32)]);
+        Body::decode(&body).unwrap().is_rightly_signed(&COMMITTEE, 1, 0)
+    };
+    let (signatures, vouches) = (max_signatures(COMMITTEE.rules()), max_vouches(COMMITTEE.rules()));
+    assert!(is_approved(signatures - 1, vouches));
+    assert!(!is_approved(signatures, 1) && !is_approved(0, vouches + 1));
+}
+
+#[test]
+fn a_vouch_outside_any_sheet_gets_no_vote() {
+    let sheets = [sheet(1, 0..1)];
+    let unsigned = Vec::from_iter(sheets[0].message.entries());
+    assert!(
+        !Body::decode(&body_with(&unsigned, &sheets)).unwrap().is_rightly_signed(&COMMITTEE, 1, 0)
+    );
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "f93adedbe726bd577625e42ac5c7d8baf9bff2274826866d8f5f9af83696125e"),
+        (6, "fd513e331867f489a0b45f7761d6c1a3c531e1ba6f8c47c951240255605361bd"),
         "once a version is released, another digest needs another version"
     );
 }

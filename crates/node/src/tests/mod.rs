@@ -59,7 +59,15 @@ fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {
 }
 
 fn body(view: u64, entries: &[Entry]) -> bytes::Bytes {
-    Body::encode(COMMITTEE.id(), view, &Secret::test_validator(0, 0), entries, &[], &[], false)
+    Body::encode(
+        COMMITTEE.id(),
+        view,
+        &Secret::test_validator(0, 0),
+        (entries, &[]),
+        &[],
+        &[],
+        false,
+    )
 }
 
 fn empty_chain() -> Chain {

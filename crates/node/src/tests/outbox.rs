@@ -177,7 +177,28 @@ fn signed(steps: &[(Option<Output>, u16)]) -> Vec<usize> {
     let mut author = Author::new(0, Secret::test_validator(0, 0), *COMMITTEE.id());
     let (tip, planner) = (&ledger(1, &[block(0, 1, 1)]), &Planner::default());
     let ledgers = Ledgers { settled: tip, tip, parent: tip, planner };
-    steps.iter().map(|&(output, under)| author.sign_all(output, ledgers, under).len()).collect()
+    let step = |&(output, under)| {
+        let before = author.outbox.len();
+        author.sign_all(output, ledgers, under);
+        author.outbox.len() - before
+    };
+    steps.iter().map(step).collect()
+}
+
+#[test]
+fn only_a_vouch_goes_into_a_sheet_and_needs_no_sync_until_it_is_signed_alone() {
+    let (tip, planner) = (&ledger(1, &[block(0, 1, 1)]), &Planner::default());
+    let ledgers = Ledgers { settled: tip, tip, parent: tip, planner };
+    for (time_us, is_vouch) in [(1_000_000, true), (1_000_001, false)] {
+        let mut author = Author::new(0, Secret::test_validator(0, 0), *COMMITTEE.id());
+        let to_sync = author.sign_all(outputs(time_us)[0], ledgers, PROTOCOL_VERSION);
+        let alone = author.tend(ledgers, Some(1), Instant::now());
+        let sheet = author.due_sheet(1, tip, Instant::now());
+        assert_eq!([to_sync.is_empty(), alone.is_empty(), sheet.is_some()], [is_vouch; 3]);
+        let to_sync = [to_sync, author.sign_alone(|_| true)].concat();
+        assert!(author.outbox.own().eq(&to_sync) && to_sync.len() == 1);
+        assert!(COMMITTEE.verify_entries(&to_sync));
+    }
 }
 
 /// A reading, a guarded report and a plain one, all with this time.

@@ -1,7 +1,7 @@
 use super::{COMMITTEE, decoding::longest_entries};
 use crate::body::Body;
 use crate::petitions::{Offers, fit_a_batch};
-use lattice_ledger::{Ledger, max_entries};
+use lattice_ledger::{Ledger, max_signatures};
 use lattice_protocol::*;
 
 fn motion(validator: ValidatorId, serial: u32, changes: usize) -> Petition {
@@ -62,13 +62,13 @@ fn the_most_petitions_fit_beside_the_most_entries() {
     petitions.extend(vec![longest(vec![seat]); MAX_MOTION_CHANGES]);
     assert!(fit_a_batch(&petitions) && !fit_a_batch(&[&petitions[..], &petitions[..1]].concat()));
     for kind in 0..longest_entries(0).len() {
-        let most = max_entries(&Rules { validators: 500, ..Rules::default() });
+        let most = max_signatures(&Rules { validators: 500, ..Rules::default() });
         let entries = (0..most).map(|nth| longest_entries(nth as _)[kind]);
         let bytes = Body::encode(
             COMMITTEE.id(),
             1,
             &Secret::test_validator(0, 0),
-            &entries.collect::<Vec<_>>(),
+            (&entries.collect::<Vec<_>>(), &[]),
             &petitions,
             &[],
             false,

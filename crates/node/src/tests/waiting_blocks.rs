@@ -1,7 +1,7 @@
 use super::{SECOND, block, ledger};
 use crate::{Message, waiting_blocks::WaitingBlocks};
 use lattice_ledger::{Admissibility, Chance, Ledger, Refusal};
-use lattice_planner::{Planner, Pool};
+use lattice_planner::{BatchRoom, Planner, Pool};
 use lattice_protocol::{
     Block, Digest, Entry, Finding, Hello, Reading, Report, Rules, Signed, ValidatorId,
 };
@@ -110,7 +110,7 @@ fn lost_after_an_outage(backlog: u32, slot_of: fn(u32) -> u32) -> usize {
             pool.add(0, Vec::from_iter((nth >= backlog).then_some(Entry::Block(block))));
         }
         pool.add_waiting(0, line.due(height as u16 % 4, &ledger, now), ledger.now_us());
-        entries = pool.select(&ledger, &planner, 1000, |_| true).entries;
+        entries = pool.select(&ledger, &planner, BatchRoom::of(1000), |_, _| true).entries;
         let reading = Reading {
             finding: Finding::Valid,
             time_us: 1,

@@ -1,6 +1,9 @@
 //! A dispute runs out among 40 nodes, all but one of which have not reported.
 
-use crate::cluster::{Cluster, pass};
+use crate::{
+    cluster::{Cluster, pass},
+    sheets::Watcher,
+};
 use lattice_node::{Message, Tap};
 use lattice_protocol::{
     Block, BlockReading, Decision, Entry, Finding, HexBytes, Reading, Report, Rules, Secret,
@@ -75,6 +78,34 @@ async fn a_voter_asks_only_32_of_the_missing_again() {
 async fn an_answer_that_only_one_voter_finds_gets_into_the_verdict() {
     let (verdict, _) = verdict_after_a_canvass(Some(3)).await;
     assert!(verdict.reports.iter().any(|report| report.validator == CENSORED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vouch_whose_sheet_no_leader_takes_is_found_and_logged_alone() {
+    let rules = Rules { validators: VALIDATORS, shards: 5, checkers: 5, ..Rules::default() };
+    let (mut cluster, watcher) = (Cluster::stopped(rules), Watcher::default());
+    let (network, block) = (&cluster.committee.id().to_owned(), BLOCK.reference());
+    cluster.machines[usize::from(CENSORED)].vouches = true;
+    for node in 0..VALIDATORS {
+        let tap = Watcher { loses_sheets: true, ..watcher.clone() };
+        cluster.start(node.into(), (node == CENSORED).then(|| Box::new(tap) as _));
+    }
+    let secret = |validator| Secret::test_validator(0, validator);
+    let readings = (1..VALIDATORS).filter(|&it| it != CENSORED).map(|validator| {
+        let reading = BlockReading { validator, block, reading: VALID };
+        Entry::Reading(secret(validator).sign(network, reading))
+    });
+    let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK));
+    let objection =
+        Report { validator: 0, block, reading: Reading { finding: Finding::Invalid, ..VALID } };
+    let objection = Entry::Report(secret(0).sign(network, objection));
+    submit_in_turn(&cluster, [vec![logged], vec![objection], readings.collect()]).await;
+    let is_logged =
+        || watcher.logged.lock().unwrap().iter().any(|it| it.validator() == Some(CENSORED));
+    pass(5).await;
+    assert!(!is_logged());
+    pass(45).await;
+    assert!(is_logged());
 }
 
 /// Sits at every node. From the first canvass on, it shows all voters the next of its answers beside

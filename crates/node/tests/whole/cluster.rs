@@ -7,8 +7,8 @@ use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_node::{FoundSeat, Handle, NodeError, Setup, Tap, begin_log};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Block, Committee, Digest, Entry, Genesis, Handover, HexBytes, PassCause, Proof, Rules, Secret,
-    ValidatorId, Verdict, era_of,
+    Block, Committee, Digest, Entry, Finding, Genesis, Handover, HexBytes, PassCause, Proof,
+    Reading, Rules, Secret, ValidatorId, Verdict, era_of,
 };
 use lattice_store::{MemoryDisk, MemorySigningDisk, SigningDisk};
 use std::{
@@ -89,6 +89,20 @@ impl Socket for Wired {
 
 struct EmptyHanded(mpsc::Sender<Output>);
 
+/// Finds every block valid, and a little slower after each start.
+struct Voucher(mpsc::Sender<Output>, u8);
+
+impl Worker for Voucher {
+    fn observe(&mut self, ledger: &Ledger, _: &Planner) {
+        let time_us = 200_000 + u64::from(self.1);
+        let reading =
+            Reading { finding: Finding::Valid, time_us, ratio_ppm: 1_000_000, probe_ns: 1000 };
+        for open in ledger.open_blocks() {
+            _ = self.0.try_send(Output::Reading(open.reference, reading));
+        }
+    }
+}
+
 impl Worker for EmptyHanded {
     fn observe(&mut self, ledger: &Ledger, _: &Planner) {
         for open in ledger.open_blocks().filter(|open| open.block.shard < 4) {
@@ -107,6 +121,8 @@ pub struct Machine {
     pub newcomer: Option<Secret>,
     /// Where it listens, if not where the genesis file says.
     pub address: Option<String>,
+    /// Its lane has all data.
+    pub vouches: bool,
     pub spare_keys: Vec<Secret>,
     pub signing: Arc<MemorySigningDisk>,
     /// The datagrams that waited when it last read one.
@@ -242,7 +258,10 @@ impl Cluster {
             signing: machine.signing.clone(),
             socket,
             tap,
-            worker: Box::new(EmptyHanded(lane)),
+            worker: match machine.vouches {
+                true => Box::new(Voucher(lane, self.starts)),
+                false => Box::new(EmptyHanded(lane)),
+            },
             outputs,
             seed: [self.starts; 32],
         })

@@ -12,5 +12,6 @@ mod leavers;
 mod lost_verdicts;
 mod marks;
 mod piles;
+mod sheets;
 mod snapshots;
 mod spares;

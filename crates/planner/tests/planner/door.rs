@@ -1,8 +1,8 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{AlarmKind, OWN_PLACES, max_entries};
-use lattice_planner::{Pool, Span};
+use lattice_ledger::{AlarmKind, OWN_PLACES, max_signatures};
+use lattice_planner::{BatchRoom, Pool, Span};
 use lattice_protocol::*;
 
 /// Increasing, far apart, with a stray high one, decreasing, and scattered.
@@ -48,7 +48,8 @@ impl Full {
     /// Logs the next block and accepts it, which frees the place again.
     fn next(&mut self) -> u32 {
         let Planned { net, planner } = &self.net;
-        let entries = self.pool.select(&net.ledger, planner, 100, |_| true).entries;
+        let entries =
+            self.pool.select(&net.ledger, planner, BatchRoom::of(100), |_, _| true).entries;
         let [Entry::Block(logged)] = entries[..] else { panic!("{entries:?}") };
         self.net.act(|net| net.log(&entries));
         let logged = logged.message.reference();
@@ -182,8 +183,9 @@ fn a_leader_keeps_a_waiting_block_until_its_shard_has_a_place() {
     let last = block(0, 1);
     net.act(|net| net.log_one(Entry::Block(signed(last))));
     pool.add_waiting(0, vec![(signed(block(0, 2)), 0)], 0);
-    let mut select =
-        |net: &Planned| pool.select(&net.net.ledger, &net.planner, 9, |_| true).entries;
+    let mut select = |net: &Planned| {
+        pool.select(&net.net.ledger, &net.planner, BatchRoom::of(9), |_, _| true).entries
+    };
     assert_eq!(select(&net), []);
     net.report(&net.net.order(last.reference()), last.reference(), valid(400));
     assert_eq!(select(&net), [Entry::Block(signed(block(0, 2)))]);
@@ -195,8 +197,8 @@ fn a_forged_waiting_block_names_its_sender_and_takes_no_place() {
     let forged = Signed { message: block(0, 1), signature: HexBytes([1; 64]) };
     pool.add_waiting(1, vec![(forged, 50 * SECOND)], 0);
     pool.add_waiting(2, vec![(signed(block(0, 2)), 0)], 0);
-    let are_signed = |entries: &[Entry]| !entries.contains(&Entry::Block(forged));
-    let selection = pool.select(&net.net.ledger, &net.planner, 9, are_signed);
+    let are_signed = |entries: &[Entry], _: &[_]| !entries.contains(&Entry::Block(forged));
+    let selection = pool.select(&net.net.ledger, &net.planner, BatchRoom::of(9), are_signed);
     assert_eq!(selection.entries, [Entry::Block(signed(block(0, 2)))]);
     assert_eq!(selection.forgers, [1]);
 }
@@ -205,7 +207,9 @@ fn a_forged_waiting_block_names_its_sender_and_takes_no_place() {
 fn a_leader_tells_of_crowding_once_a_block_has_waited_at_a_shut_door() {
     let is_crowded = |full: &mut Full, waited_us| {
         full.offer(0, 1, waited_us);
-        full.pool.select(&full.net.net.ledger, &full.net.planner, 9, |_| true).is_crowded
+        full.pool
+            .select(&full.net.net.ledger, &full.net.planner, BatchRoom::of(9), |_, _| true)
+            .is_crowded
     };
     let mut shut = Full::all_but();
     assert_eq!([SECOND, 2 * SECOND].map(|us| is_crowded(&mut shut, us)), [false, true]);
@@ -248,7 +252,10 @@ fn full_lanes_hold_back_no_old_backlog_that_they_can_soon_finish() {
         net.act(|net| net.log(&open));
         let mut full = Full { net, pool: Pool::default() };
         (6..6 + blocks).for_each(|slot| full.offer(0, slot, waited_s * SECOND));
-        full.pool.select(&full.net.net.ledger, &full.net.planner, 500, |_| true).entries.len()
+        full.pool
+            .select(&full.net.net.ledger, &full.net.planner, BatchRoom::of(500), |_, _| true)
+            .entries
+            .len()
     };
     assert_eq!([logged(20, 5), logged(20, 15), logged(100, 15)], [0, 20, 0]);
 }
@@ -257,7 +264,7 @@ fn full_lanes_hold_back_no_old_backlog_that_they_can_soon_finish() {
 fn batches_and_spare_places_follow_the_shards() {
     let room = |shards| {
         let rules = Rules { shards, ..rules(900, 3, 30) };
-        (max_entries(&rules), Net::cold(rules).ledger.free_spare_places())
+        (max_signatures(&rules), Net::cold(rules).ledger.free_spare_places())
     };
     assert_eq!([1, 40, 80, 341].map(room), [(3300, 56), (3300, 56), (4680, 112), (6000, 477)]);
 }

@@ -1,13 +1,14 @@
 use crate::{harness::*, planned::Planned};
 use lattice_ledger::Class;
-use lattice_planner::Pool;
+use lattice_planner::{BatchRoom, Pool};
 use lattice_protocol::*;
 
 /// Each of these passes on the block, and a leader logs what it will.
 fn offer_passes(net: &mut Planned, by: &[ValidatorId], block: BlockRef) {
     let mut pool = Pool::default();
     by.iter().for_each(|&by| pool.add(by, vec![pass(by, block)]));
-    let entries = pool.select(&net.net.ledger, &net.planner, 1500, |_| true).entries;
+    let entries =
+        pool.select(&net.net.ledger, &net.planner, BatchRoom::of(1500), |_, _| true).entries;
     net.log(entries);
 }
 

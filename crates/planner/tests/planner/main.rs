@@ -9,3 +9,4 @@ mod planned;
 mod pool;
 mod resizing;
 mod seats;
+mod sheets;

@@ -1,6 +1,6 @@
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{Class, OWN_PLACES, max_entries};
-use lattice_planner::{Pool, Selection};
+use lattice_ledger::{Class, OWN_PLACES, max_signatures};
+use lattice_planner::{BatchRoom, Pool, Selection};
 use lattice_protocol::*;
 use std::time::Duration;
 
@@ -12,8 +12,11 @@ fn entry(shard: u16, slot: u32, units: u64) -> Entry {
 }
 
 fn select(pool: &mut Pool, net: &Planned, limit: usize) -> Selection {
-    let are_signed = |entries: &[Entry]| entries.iter().all(|entry| *entry.signature() != FORGED);
-    pool.select(&net.net.ledger, &net.planner, limit, are_signed)
+    let are_signed = |entries: &[Entry], sheets: &[Signed<Sheet>]| {
+        entries.iter().all(|entry| entry.signature() != Some(&FORGED))
+            && sheets.iter().all(|sheet| sheet.signature != FORGED)
+    };
+    pool.select(&net.net.ledger, &net.planner, BatchRoom::of(limit), are_signed)
 }
 
 #[test]
@@ -197,7 +200,7 @@ fn a_full_log_takes_a_younger_disputes_reports_before_readings_that_no_band_need
         net.read(&net.net.silent(older)[..1], older, valid(400));
     }
     let (younger, ..) = net.act(|net| net.disputed(Class::Short));
-    net.log(vec![net.net.hello(0, PROBE_NS); max_entries(net.net.ledger.rules())]);
+    net.log(vec![net.net.hello(0, PROBE_NS); max_signatures(net.net.ledger.rules())]);
     for by in 0..600 {
         pool.add(by, vec![read(by, older, valid(400)), guarded(by, younger, valid(400))]);
     }

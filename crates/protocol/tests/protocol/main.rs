@@ -3,6 +3,7 @@ mod genesis;
 mod histories;
 mod proofs;
 mod seats;
+mod sheets;
 mod statements;
 mod succession;
 mod vectors;

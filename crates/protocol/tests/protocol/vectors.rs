@@ -6,7 +6,7 @@ use crate::{
 };
 use lattice_protocol::{
     Approval, Change, Custody, Digest, Finding, Genesis, Hello, MAX_AMOUNT, Motion, Pass,
-    PassCause, Proposal, Secret, Signed, Statement, VoteKind,
+    PassCause, Proposal, Secret, Sheet, Signed, Statement, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{fs, path::Path};
@@ -49,7 +49,10 @@ fn vectors() -> Value {
     let rotation = Proposal::new(Motion { changes, ..motion }, None, committee.rules());
     let rotation = rotation.with_key_proof(network, |_| Some(new));
     let staked = Genesis { stakes: vec![1, 20, 300, MAX_AMOUNT], ..committee.genesis().clone() };
+    let line = (verdict.block(), report(network, 2, Finding::Valid).message.reading);
+    let sheet = secret(2).sign(network, Sheet { validator: 2, front: None, lines: vec![line; 2] });
     json!({
+        "sheet": statement(network, sheet),
         "proposal": statement(network, secret(2).sign(network, proposal)),
         "rotation": statement(network, secret(2).sign(network, rotation)),
         "custody": statement(network, secret(2).sign(network, Custody { validator: 2 })),

@@ -63,6 +63,7 @@ pub fn equivocates(plan: &Plan, entry: &Entry) -> bool {
     let (validator, block, unstaked) = match entry {
         Entry::Report(signed) => (signed.message.validator, signed.message.block, false),
         Entry::Reading(signed) => (signed.message.validator, signed.message.block, true),
+        Entry::Vouch(read) => (read.validator, read.block, true),
         _ => return false,
     };
     let planned = plan.block(block.shard, block.slot).into_iter();

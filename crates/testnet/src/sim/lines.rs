@@ -6,6 +6,7 @@ mod cores;
 mod costs;
 mod meter;
 mod patience;
+mod sheets;
 mod spares;
 mod spreading;
 mod survey;
@@ -33,6 +34,7 @@ use lattice_protocol::{Entry, Signers, ValidatorId, VoteKind};
 use patience::Patience;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use sheets::Sheets;
 use spares::Spares;
 use spreading::Spread;
 use std::{num::NonZeroU16, sync::Arc};
@@ -73,6 +75,7 @@ pub(super) struct Lines {
     view: u64,
     views: Views,
     spares: Spares,
+    sheets: Sheets,
 }
 
 fn keep_sooner(time_us: &mut Option<u64>, other_us: Option<u64>) {
@@ -104,6 +107,7 @@ impl Lines {
             patience: Patience::new(),
             view: 0,
             spares: Spares::default(),
+            sheets: Sheets::default(),
             views: Views::default(),
         }
     }
@@ -259,6 +263,9 @@ impl Network for Lines {
         let Some(leader) = leader else { return at_us };
         // A producer gives its block to any node that is up.
         let sender = entry.validator().unwrap_or_else(|| self.someone());
+        if entry.is_in_a_sheet() {
+            return self.deliver_vouch(sender, leader, at_us);
+        }
         // It learns of a new leader from the last batch of the old one.
         let sent_us = (at_us + SYNC_US).max(self.led_from_us[usize::from(sender)]);
         self.persist(sender, leader, costs::entry_bytes(entry), sent_us)
@@ -270,6 +277,8 @@ impl Network for Lines {
         let loops_us = (self.check_us, SHORTEST_HEIGHT_US.max(self.check_us));
         self.survey = Survey::take(&mut self.wires, leader, loops_us, shown_us);
         self.led_from_us.clone_from(&self.seen_us);
+        self.sheets = Sheets::default();
+        offers.sort_by_key(|offer| offer.made_us);
         for Offer { entry, made_us, waits_from_us, arrives_us } in offers {
             *arrives_us = self.deliver(*made_us, entry, Condition::default(), Some(leader), rng);
             *waits_from_us = (*arrives_us).min(*waits_from_us);
@@ -277,8 +286,7 @@ impl Network for Lines {
     }
 
     fn room(&self, leader: ValidatorId) -> usize {
-        let bytes = Shape::longest_in_time(self.seen_us.len(), self.wires.assumed_line(leader));
-        lattice_node::entries_in(bytes)
+        Shape::longest_in_time(self.seen_us.len(), self.wires.assumed_line(leader))
     }
 
     fn propose(
@@ -296,7 +304,7 @@ impl Network for Lines {
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
         let lively = if self.survey.has_proposed { &self.voters } else { &self.signers };
         let spread = Spread::new(&mut self.wires, (leader, &self.survey), lively, bytes);
-        let check_us = costs::batch_us(entries.len());
+        let check_us = costs::batch_us(entries);
         let deadline_us =
             self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
         let times_us = (now_us + check_us, deadline_us);

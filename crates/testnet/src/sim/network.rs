@@ -52,7 +52,7 @@ pub(super) trait Network {
     /// Gives a new leader what its predecessors have not logged.
     fn begin_term(&mut self, _offers: &mut [Offer], _leader: ValidatorId, _rng: &mut ChaCha8Rng) {}
 
-    /// The most entries that the leader's line carries in time.
+    /// The most bytes that the leader's line carries in time.
     fn room(&self, _leader: ValidatorId) -> usize {
         usize::MAX
     }

@@ -226,7 +226,7 @@ fn no_batch_is_larger_than_a_node_may_make() {
     let mut largest = 0;
     let watch = |_: &Ledger, effects: &Effects| largest = effects.admissions.len().max(largest);
     simulate_with(Plan::new(Scenario::parse(text).unwrap()), timing, |_, _| {}, watch);
-    assert_eq!(largest, lattice_ledger::max_entries(&Scenario::parse(text).unwrap().rules));
+    assert_eq!(largest, lattice_ledger::max_signatures(&Scenario::parse(text).unwrap().rules));
 }
 
 #[test]

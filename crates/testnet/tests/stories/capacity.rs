@@ -1,6 +1,6 @@
 //! Past its capacity a network goes on at that capacity, and recovers by itself.
 
-use lattice_ledger::max_entries;
+use lattice_ledger::max_signatures;
 use lattice_testnet::{
     audit::Promise,
     plan::Plan,
@@ -62,7 +62,7 @@ fn so_does_a_log() {
     let text = "network = { validators = 150, shards = 40, slot = '1500ms', checkers = 30 }
         traffic.work = '50ms'";
     // After slow heights a leader fills three-fifths of a batch, and a block takes 35 readings.
-    let entries = max_entries(&Scenario::parse(text).unwrap().rules) * 3 / 5;
+    let entries = max_signatures(&Scenario::parse(text).unwrap().rules) * 3 / 5;
     let records = overloaded(text, heights_of(2500, 1000));
     assert_carries(&records, entries as f64 / 36.0 / 2.5, 12.0);
     let runs = Summary::of(&records).executions_per_block.unwrap();

@@ -5,7 +5,7 @@
 mod harness;
 
 use harness::*;
-use lattice_planner::{Planner, Pool};
+use lattice_planner::{BatchRoom, Planner, Pool};
 use lattice_protocol::*;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -81,7 +81,10 @@ fn any_log_gives_a_plan_and_a_batch() {
             assert!(
                 planner.pace(&pool, &net.ledger, Duration::from_secs(10)) < Duration::from_secs(1)
             );
-            assert!(pool.select(&net.ledger, &planner, 20, |_| true).entries.len() <= 20);
+            assert!(
+                pool.select(&net.ledger, &planner, BatchRoom::of(20), |_, _| true).entries.len()
+                    <= 20
+            );
         }
         assert!(net.ledger.verdict_count() > 0, "seed {seed}");
     }

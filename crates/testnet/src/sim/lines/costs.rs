@@ -27,6 +27,11 @@ pub fn entry_bytes(entry: &Entry) -> usize {
     postcard::experimental::serialized_size(entry).expect("an entry is plain data")
 }
 
+/// On its way to a leader, with its blocks named by their places.
+pub fn sheet_bytes(lines: usize) -> usize {
+    84 + 17 * lines
+}
+
 /// A system call and a tag, at each end.
 pub const MESSAGE_US: u64 = 8;
 /// The tag and the copies of a full datagram, at each end.
@@ -45,6 +50,11 @@ pub const CERTIFICATE_US: u64 = 1300;
 /// This is spent waiting, and takes no CPU.
 pub const SYNC_US: u64 = 1000;
 
-pub fn batch_us(entries: usize) -> u64 {
-    BATCH_US + (SIGNATURE_NS + ENTRY_NS) * entries as u64 / 1000
+/// The vouches come sheet by sheet.
+pub fn batch_us(entries: &[Entry]) -> u64 {
+    let share_a_sheet = |a: &Entry, b: &Entry| {
+        a.is_in_a_sheet() && b.is_in_a_sheet() && a.validator() == b.validator()
+    };
+    let signatures = entries.chunk_by(share_a_sheet).count() as u64;
+    BATCH_US + (SIGNATURE_NS * signatures + ENTRY_NS * entries.len() as u64) / 1000
 }
