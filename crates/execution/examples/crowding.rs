@@ -49,6 +49,7 @@ fn agenda(block: Block, probe: Log2) -> Agenda {
         class: None,
         band: None,
         may_pass: false,
+        early_depth_us: None,
         is_owed: false,
         logged: None,
     };

@@ -111,6 +111,7 @@ fn estimate_s(lane: &mut impl Runner, block: Block, probe_s: f64) -> f64 {
         class: None,
         band: None,
         may_pass: false,
+        early_depth_us: None,
         is_owed: true,
         logged: None,
     };

@@ -6,7 +6,7 @@ use crate::{
     plan::{FOR_GOOD, Plan, Set},
 };
 use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
-use lattice_ledger::{Band, Ledger, near_limit_us};
+use lattice_ledger::{Band, Ledger, Vote, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
 use lattice_protocol::{BlockRef, Reading, Rules, ValidatorId};
 use lattice_testnet::{
@@ -51,8 +51,8 @@ impl Kind {
     pub const ALL: [Self; 4] = [Self::Covered, Self::Good, Self::Bad, Self::Slandered];
 }
 
-/// Those of each block, in every ledger that a lane has been shown.
-type Bands = Arc<Mutex<BTreeMap<BlockRef, Vec<Band>>>>;
+/// Those of each block, in every ledger that a lane has been shown. `None` is a stake before any band.
+type Bands = Arc<Mutex<BTreeMap<BlockRef, Vec<Option<Band>>>>>;
 
 /// Clones are the same load.
 #[derive(Clone)]
@@ -119,9 +119,13 @@ impl Load {
         self.now.store(now, Relaxed);
     }
 
-    pub fn has_shown_band(&self, block: BlockRef, reading: Reading) -> bool {
-        let bands = self.bands.lock().expect("no holder panics");
-        bands.get(&block).into_iter().flatten().any(|band| band.holds(self.script.rules(), reading))
+    /// N6: a band has held this report, or it is an early one for the band that its run points to.
+    pub fn has_called_for(&self, block: BlockRef, reading: Reading) -> bool {
+        let (bands, rules) = (self.bands.lock().expect("no holder panics"), self.script.rules());
+        let is_early =
+            Vote::of(rules, reading).is_for() || Vote::of_guarded(rules, reading).is_some();
+        let mut shown = bands.get(&block).into_iter().flatten();
+        shown.any(|band| band.map_or(is_early, |band| band.holds(rules, reading)))
     }
 
     /// The time for one run of each block, on the slowest machine that a quorum of these needs.
@@ -229,9 +233,9 @@ impl Worker for Lookout {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.objections.observe(ledger);
         let mut bands = self.bands.lock().expect("no holder panics");
-        for (block, band) in ledger.open_blocks().filter_map(|it| Some((it.reference, it.band?))) {
-            let shown = bands.entry(block).or_default();
-            shown.extend(Some(band).filter(|band| !shown.contains(band)));
+        for open in ledger.open_blocks().filter(|it| it.band.is_some() || it.has_stakes()) {
+            let shown = bands.entry(open.reference).or_default();
+            shown.extend(Some(open.band).filter(|band| !shown.contains(band)));
         }
         let agenda = planner.agenda(ledger, self.me);
         for Duty { reference: BlockRef { shard, slot, .. }, kind, priority, .. } in &agenda.duties {

@@ -34,6 +34,7 @@ pub(crate) fn add_duty(duties: &mut Vec<Duty>, ledger: &Ledger, me: ValidatorId)
         class: None,
         band: None,
         may_pass: false,
+        early_depth_us: None,
         is_owed: true,
         logged: None,
     }));

@@ -24,6 +24,9 @@ pub struct Duty {
     pub band: Option<Band>,
     /// A pass will do for now, if the run goes past the near limit or gives another result.
     pub may_pass: bool,
+    /// A dispute is expected, so it reports without waiting for that (N5). A run that has not ended must
+    /// have got this far.
+    pub early_depth_us: Option<u64>,
     /// The ledger takes its reading as proof of work, even if it is no vote (N9).
     pub is_owed: bool,
     /// Its reading, if the log has one.

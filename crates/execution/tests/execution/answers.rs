@@ -206,3 +206,69 @@ fn a_lane_that_keeps_being_outvoted_shows_whether_results_or_times_are_the_cause
         assert_eq!(faults, [Some(fault), None]);
     }
 }
+
+/// Its block is expected to be disputed, and its backers are refuted at 1.8 s.
+fn expected(duty: Duty) -> Duty {
+    Duty { early_depth_us: Some(1_800_000), ..duty }
+}
+
+fn head_start(units: u64) -> Duty {
+    expected(Duty { depth_us: 1_800_000, reach_us: 2_700_000, ..duty(HeadStart, 0, units) })
+}
+
+fn findings(outputs: &[Output]) -> Vec<(bool, Finding, u64)> {
+    let finding = |output: &Output| match output {
+        Output::Reading(_, it) | Output::Report(_, it) => {
+            assert_eq!(it.is_guarded(), matches!(output, Output::Report(..)));
+            (it.is_guarded(), it.finding, rounded(it.estimate_us()))
+        }
+        _ => panic!("{output:?}"),
+    };
+    outputs.iter().map(finding).collect()
+}
+
+#[test]
+fn a_head_start_reports_once_for_the_band_that_its_run_points_to() {
+    for (duty, finding, estimate_us) in [
+        (head_start(u64::MAX), Finding::Unfinished, 1_800_000),
+        (head_start(2_500_000), Finding::Unfinished, 2_500_000),
+        (head_start(700_000), Finding::Valid, 700_000),
+        (invalid(head_start(700_000)), Finding::Invalid, 700_000),
+    ] {
+        let mut bench = Bench::with(&[]);
+        assert_eq!(findings(&bench.wait(5 * SECOND, &[duty])), [(true, finding, estimate_us)]);
+        assert_eq!((bench.lane.figures().corrected, bench.script().begun.len()), (0, 1));
+    }
+}
+
+#[test]
+fn a_seat_gives_its_vote_first_and_reports_again_only_if_it_has_missed_the_band() {
+    let mut bench = Bench::with(&[]);
+    let said = findings(&bench.wait(5 * SECOND, &[expected(unvoted(700_000))]));
+    assert_eq!(said, [false, true].map(|is_report| (is_report, Finding::Valid, 700_000)));
+    assert_eq!(bench.wait(5 * SECOND, &[expected(within(HIGH, 700_000))]), []);
+    only_report(&mut bench, expected(within(LOW, 700_000)));
+    assert_eq!(bench.script().begun, [0]);
+}
+
+#[test]
+fn a_run_that_refutes_no_backer_is_only_a_pass() {
+    let seat = expected(unvoted(u64::MAX));
+    assert_eq!(Bench::with(&[]).wait(5 * SECOND, &[seat]), [Output::Pass(seat.reference, Refused)]);
+}
+
+#[test]
+fn one_that_has_reported_early_runs_on_if_it_is_asked_for_an_objection() {
+    let mut bench = Bench::with(&[head_start(u64::MAX)]);
+    bench.drain();
+    let opener = expected(Duty { kind: Check, ..within(Band::Bad, u64::MAX) });
+    assert_eq!(rounded(only_report(&mut bench, opener).time_us), 3 * SECOND);
+    assert_eq!(bench.script().begun, [0]);
+}
+
+#[test]
+fn an_executor_that_fails_its_test_block_reports_nothing_early() {
+    let mut bench = Bench::with(&[]);
+    bench.script().is_wrong = true;
+    assert_eq!(bench.wait(5 * SECOND, &[head_start(300_000)]), []);
+}

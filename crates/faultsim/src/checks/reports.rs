@@ -29,7 +29,10 @@ impl Signed {
             // It is signed anew for the band of another branch of the log, so it may have any number.
             Entry::Report(report) if report.message.reading.is_guarded() => {
                 let Report { block, reading, .. } = report.message;
-                ensure!(load.has_shown_band(block, reading), "guard: no band held {report:?}");
+                ensure!(
+                    load.has_called_for(block, reading),
+                    "guard: nothing called for {report:?}"
+                );
             }
             Entry::Report(report) => {
                 ensure!(is_scripted_lie(&report.message, load), "guard: it staked {report:?}");

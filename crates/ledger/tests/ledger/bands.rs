@@ -26,7 +26,7 @@ fn a_guarded_report_counts_only_inside_a_fixed_band_and_is_never_an_offence() {
     let mut net = Net::new(30, 3, 5);
     let (block, ..) = net.objected();
     let by = net.order(block)[29];
-    assert_eq!(net.log_one(guarded(by, block, valid(400))), Refusal::NoBand.into());
+    assert_eq!(net.log_one(guarded(by, block, valid(900))), Refusal::NoBand.into());
     net.read_until_band(block, valid(400));
     assert_eq!(net.open(block).band, short(282_800, 565_600));
 

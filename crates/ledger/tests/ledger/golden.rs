@@ -108,6 +108,9 @@ fn answer(rules: &Rules, open: &OpenBlock, validator: ValidatorId, height: u32) 
     Some(match open.band {
         _ if is_lie => report(validator, block, reading),
         Some(band) => report(validator, block, band.restate(rules, reading)?),
+        None if open.has_stakes() && lot(&[validator.into(), height], 5) == 0 => {
+            guarded(validator, block, reading)
+        }
         None => read(validator, block, reading),
     })
 }

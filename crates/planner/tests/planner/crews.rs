@@ -73,6 +73,8 @@ fn an_old_dispute_goes_before_the_seats_of_younger_blocks() {
 #[test]
 fn a_short_blocks_dispute_seats_the_margin_that_fixes_its_band() {
     let mut net = net();
+    // As in a storm, no crew votes on it.
+    net.planner.settings.calm_disputes_max = 0;
     let (block, ..) = net.act(Net::objected);
     while net.net.open(block).dispute().is_none() {
         net.read(&net.called(block, Seated), block, valid(400));
@@ -204,12 +206,61 @@ fn lanes_without_a_seat_start_early_once_the_checkers_are_overdue_and_stay_for_t
     assert_eq!(net.called(block, Early), [0; 0]);
     net.wait(1);
     let early = net.called(block, Early);
-    let duty = net.duty(early[0], block).unwrap();
-    assert_eq!((early.len() + 12, duty.kind, duty.depth_us), (60, DutyKind::HeadStart, 1_600_000));
+    let duties = Vec::from_iter(early.iter().map(|&id| net.duty(id, block).unwrap()));
+    assert!(
+        duties
+            .iter()
+            .all(|it| (it.kind, it.early_depth_us) == (DutyKind::HeadStart, Some(1_600_000)))
+    );
+    let going_to = |depth_us| duties.iter().filter(|it| it.depth_us == depth_us).count();
+    assert_eq!((going_to(3 * SECOND), going_to(1_600_000) + 6), (6, early.len()));
+    assert!((60..=66).contains(&(early.len() + 12)), "a crew, and those who are to object");
     net.wait(1);
     net.report(&net.net.checkers(block)[..1], block, overrun());
     net.act(|net| net.read_until_band(block, overrun()));
-    assert!(early.iter().all(|&id| net.duty(id, block).unwrap().priority <= Booked));
+    let crew = early.iter().zip(duties).filter(|(_, it)| it.depth_us < 3 * SECOND);
+    assert!(crew.into_iter().all(|(&id, _)| net.duty(id, block).unwrap().priority <= Booked));
+}
+
+#[test]
+fn a_head_start_would_refute_any_backer_until_the_backers_are_known() {
+    let mut net = Planned::new(VALIDATORS, 3, 12);
+    let block = net.act(Net::submit);
+    let order = net.net.order(block);
+    for (vouchers, depth_us) in [(&order[..1], 2_000_001), (&order[1..3], 1_600_000)] {
+        net.report(vouchers, block, valid(400));
+        assert_eq!(net.duty(order[40], block).unwrap().early_depth_us, Some(depth_us));
+    }
+}
+
+#[test]
+fn early_reports_count_toward_a_crew_and_an_objection_among_them_frees_the_openers() {
+    let (mut net, block) = backed();
+    let early = net.called(block, Early);
+    net.report(&early[..19], block, unfinished().guarded());
+    net.report(&early[19..20], block, overrun().guarded());
+    let rest = net.called(block, Early).into_iter().chain(net.called(block, Spare));
+    assert!(rest.into_iter().all(|id| !early[..20].contains(&id)));
+    let is_deep = |id| {
+        net.duty(id, block)
+            .is_some_and(|it| it.kind == DutyKind::HeadStart && it.depth_us > 1_600_000)
+    };
+    assert!(!(0..VALIDATORS).any(is_deep));
+}
+
+#[test]
+fn a_held_objection_has_a_quorum_vote_and_report_at_once_but_not_in_a_storm() {
+    for (disputes, is_eager) in [(0, true), (3, false)] {
+        let mut net = net();
+        (0..disputes).for_each(|_| _ = disputed(&mut net));
+        let (block, ..) = net.act(Net::objected);
+        let is_asked = |&id: &_| {
+            net.duty(id, block).is_some_and(|it| {
+                it.kind == DutyKind::Check && it.early_depth_us.is_some() && it.priority <= Booked
+            })
+        };
+        assert_eq!((0..VALIDATORS).filter(is_asked).count() >= 60, is_eager);
+    }
 }
 
 #[test]
