@@ -74,3 +74,26 @@ The low readings of 0.65 and 0.70 are of good blocks, where they do no harm, and
   spell, it would read 0.71. Such a reading is one machine's vote.
 - Old networks pinned their reference with a filtered probe. A noisy probe now reads somewhat longer, and a block has lost its discount. I did not measure the sum.
 - The simulator and shares under a tenth keep the timesheet, since one interrupt can outlast their blocks. So `timesheet.rs`, `noise.rs` and `fuel` remain for them.
+
+## Stalls of the host
+
+A tester (a model that wrote none of the code) then had good blocks of one unit rejected as `unavailable`, with no fault: lanes passed, since their ratio was over 10.
+We printed 2,000 samples on that virtual machine. Nine in ten were within 1.2 of the median, and one in a hundred was over 54 times it, sometimes three in a row. Its CPU
+clock counts the 15 to 80 ms in which the host runs another guest. A short block has one sample, and the gauge took that for new hardware.
+
+The same stalls explain the short readings above, of 0.79 and 0.80: one of a block's four stretches counted for nothing. We had blamed the wiped caches. Such samples
+also make up for nothing, as they do in flicker, since a sample that falls due during a long stall is only taken after it.
+
+| Change | What it gains alone |
+|---|---|
+| The gauge follows no slower a probe than the lane's mean speed | No ratio leaves its range, even with ten stalls in a row |
+| A sample that is 1.25 times slower than that is taken again until two agree, but only one in six, and none in flicker | With virtual stalls, the least of 200 blocks of 0.15 s reads over 0.96 of the truth, against 0.44 |
+
+One retake was not enough: a stall that covers only part of the second window passed for a speed, and a block read 0.81. Unlimited retakes would drop the slow spells of a
+real flicker. With the limit, the table of 5,000 flickering profiles stays on the right side of both limits, though a block of 0.8 s now reads up to 1.65 of the truth or
+more, against 1.39.
+
+On four real nodes with the old and the new program side by side, 590 blocks each had 16 passes for the ratio before and none after. The largest logged ratio fell from 4.2 to 1.7.
+On that host `misreading` cannot show the worst block, since its own truth meets the same stalls: `chain` read at least 0.70 to 0.91 before, and 0.94 after.
+
+A stall inside a block's own calls still counts as its time. So a reading errs long, which is one machine's vote.
