@@ -55,11 +55,11 @@ impl Ledger {
     /// Gives every open block to the seats that have just come into force.
     pub(crate) fn hand_over_blocks(&mut self, newcomers: &[ValidatorId]) {
         let (seats, now_us) = (&self.seats.clone(), self.now_us);
+        let windows = self.windows();
         for (nth, block) in self.open_references().iter().enumerate() {
             let rules = &self.rules_for_present_seats(&self.blocks[block]);
             if self.blocks[block].order.seats != *seats {
-                let order = self.orders.draw(seats, nth, self.roster.caught(seats));
-                self.blocks.get_mut(block).redraw(rules, order, now_us);
+                self.blocks.get_mut(block).redraw(rules, windows.order(nth), now_us);
             }
             if newcomers.iter().any(|&id| !self.blocks[block].is_done_with(id)) {
                 self.blocks.get_mut(block).await_newcomers(rules, now_us);

@@ -1,7 +1,7 @@
 //! The randomness and the skip lists from which blocks get their orders (O1, O2).
 
 use lattice_protocol::{Digest, Seats, ValidatorId};
-use lattice_rules::sampling::{Draw, Order, SkipList};
+use lattice_rules::sampling::{Draw, Order, SkipList, windows};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -10,8 +10,6 @@ use std::collections::VecDeque;
 const LIST_TERMS: [usize; 2] = [20, 21];
 /// Or those of so many heights before it, if they are newer: no term has over four.
 const LIST_AGES: [usize; 2] = [80, 84];
-/// A lying leader sees a height's orders before it fills them, so each is a free try.
-pub const ORDERS_PER_HEIGHT: usize = 16;
 
 /// A height's randomness, which only its leader knew before.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +18,20 @@ pub struct Chance {
     pub term: u64,
     /// The height is of that term's first view.
     pub starts_term: bool,
+}
+
+/// A height's orders: rotations of one shuffle, so that their samples lie side by side.
+pub(crate) struct Windows {
+    shuffle: Order,
+    /// A lying leader sees them before it fills them, so each is a free try.
+    count: usize,
+}
+
+impl Windows {
+    /// That of the height's `nth` block, from 0.
+    pub fn order(&self, nth: usize) -> Order {
+        self.shuffle.window(nth, self.count)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,17 +68,17 @@ impl Orders {
         self.lists.truncate(LIST_AGES[1] + 1);
     }
 
-    /// That of the `nth` block of this height, from 0. Nothing that a producer chooses goes into it.
-    pub fn draw(&self, seats: &Seats, nth: usize, last: SkipList) -> Order {
-        let nth = (nth % ORDERS_PER_HEIGHT) as u8;
-        let seed = Digest::of(&[b"lattice-order", &[nth], &self.seed.0]);
+    /// Those of this height. Nothing that a producer chooses goes into them.
+    pub fn draw(&self, seats: &Seats, margin: u16, last: SkipList) -> Windows {
+        let seed = Digest::of(&[b"lattice-order\0", &self.seed.0]);
         let none = SkipList::new(seats, []);
         let [newer, older] = [0, 1].map(|walk| {
             let mut starts = (0..LIST_AGES[walk]).filter(|age| self.term_starts >> age & 1 == 1);
             let age = starts.nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]);
             self.lists.get(age).unwrap_or(&none).clone()
         });
-        Draw { seed, seats: seats.clone(), last, walks: [none, newer, older] }.into()
+        let draw = Draw { seed, seats: seats.clone(), last, walks: [none, newer, older], start: 0 };
+        Windows { shuffle: draw.into(), count: windows(seats, margin) }
     }
 
     /// A list's length and weights follow from the set, and these are still to be used.

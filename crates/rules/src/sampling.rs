@@ -8,6 +8,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 /// What a position that is for a block weighs. Any other weighs at least as much, the other way.
 pub const APPROVAL_WEIGHT: u32 = 16;
 
+const WALKS: usize = 3;
+
 /// At most `n − q` validators, whom one walk skips. Any list is safe, since it pays for its length.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SkipList {
@@ -67,6 +69,28 @@ fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
     (weight as u32).max(APPROVAL_WEIGHT) + u32::from(has_list)
 }
 
+/// Liars see about 810,000 heights' seeds a day. If they win on one seed in so many, by any of its
+/// orders and walks, that makes the chance a day of `docs/protocol.md`.
+const SEEDS_FOR_A_WIN: u128 = 17_000_000_000;
+/// They share little more than they would if each block had its own.
+const MOST_WINDOWS: u128 = 64;
+/// Only rules that the bound does not cover afford fewer, and these have always had so many.
+const LEAST_WINDOWS: u128 = 16;
+
+/// How many orders a height may have, since each is a try for liars to reach `margin` by themselves.
+pub fn windows(seats: &Seats, margin: u16) -> usize {
+    // By reflection, they do so in the walk that skips no one in C(n, f − m) of the C(n, f) cases. A
+    // list's walk is no likelier.
+    let (liars, honest) = (seats.faulty() as u128, seats.quorum() as u128);
+    let enough = MOST_WINDOWS * WALKS as u128 * SEEDS_FOR_A_WIN;
+    let longer = |odds: u128, step: u128| match liars.saturating_sub(step) {
+        0 => enough << 20,
+        left => (odds * (honest + 1 + step) / left).min(enough << 20),
+    };
+    let odds = (0..margin.into()).fold(1 << 20, longer) >> 20;
+    (odds / (WALKS as u128 * SEEDS_FOR_A_WIN)).max(LEAST_WINDOWS) as usize
+}
+
 /// All that an [`Order`] follows from, and all of it that is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draw {
@@ -75,7 +99,9 @@ pub struct Draw {
     /// Those who come after all others, where no margin can need them.
     pub last: SkipList,
     /// The first skips no one.
-    pub walks: [SkipList; 3],
+    pub walks: [SkipList; WALKS],
+    /// The position of the seed's shuffle at which the order begins.
+    pub start: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,14 +110,15 @@ pub struct Order {
     /// All of them, first position first.
     pub validators: Arc<[ValidatorId]>,
     /// The first skips no one.
-    pub walks: [SkipList; 3],
+    pub walks: [SkipList; WALKS],
     pub seats: Seats,
     seed: Digest,
     last: SkipList,
+    start: u16,
 }
 
 impl From<Draw> for Order {
-    fn from(Draw { seed, seats, last, walks }: Draw) -> Self {
+    fn from(Draw { seed, seats, last, walks, start }: Draw) -> Self {
         let mut order = Vec::from_iter(seats.ids());
         let mut stream = vec![0; 8 * order.len()];
         blake3::Hasher::new_keyed(&seed.0).finalize_xof().fill(&mut stream);
@@ -103,17 +130,39 @@ impl From<Draw> for Order {
             let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
             order.extend(skipped);
         }
-        Self { validators: order.into(), walks, seats, seed, last }
+        Self { validators: order.into(), walks, seats, seed, last, start: 0 }.rotated(start.into())
     }
 }
 
 impl From<Order> for Draw {
-    fn from(Order { seats, walks, seed, last, .. }: Order) -> Self {
-        Self { seed, seats, last, walks }
+    fn from(Order { seats, walks, seed, last, start, .. }: Order) -> Self {
+        Self { seed, seats, last, walks, start }
     }
 }
 
 impl Order {
+    /// The order of a height's `nth` block, from 0, which begins at one of `windows` evenly spaced
+    /// positions of this one. Each is as random as the first. They are taken in the order of the
+    /// reversed bits of `nth`, so that any number of samples, of any length, lie evenly among the validators.
+    pub fn window(&self, nth: usize, windows: usize) -> Self {
+        let window = (usize::from((nth as u16).reverse_bits()) * windows) >> u16::BITS;
+        self.clone().rotated(window * self.drawn() / windows)
+    }
+
+    /// How many do not come last.
+    fn drawn(&self) -> usize {
+        self.validators.len().saturating_sub(self.last.len())
+    }
+
+    fn rotated(mut self, positions: usize) -> Self {
+        let drawn = self.drawn();
+        if let Some(positions @ 1..) = positions.checked_rem(drawn) {
+            Arc::make_mut(&mut self.validators)[..drawn].rotate_left(positions);
+            self.start = ((usize::from(self.start) + positions) % drawn) as u16;
+        }
+        self
+    }
+
     pub fn first(&self, count: usize) -> &[ValidatorId] {
         &self.validators[..count.min(self.validators.len())]
     }

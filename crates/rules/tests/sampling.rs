@@ -1,5 +1,5 @@
 use lattice_protocol::{Digest, Rules, Seats};
-use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList};
+use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList, windows};
 
 /// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
 /// every honest validator is silent, and all who are skipped are honest.
@@ -15,7 +15,7 @@ fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
     let mut reach = vec![0.0; colluders + 2];
     reach[0] = 1.0;
     let mut passed = 0.0;
-    for silent in 0..=honest {
+    for silent in (0..=honest).take_while(|&silent| needed(silent) <= colluders * approval) {
         for approvals in 0..=colluders {
             let chance = std::mem::take(&mut reach[approvals]);
             if approvals * approval >= needed(silent) {
@@ -33,16 +33,41 @@ fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
 /// `docs/protocol.md` builds its chance a day on these figures.
 #[test]
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
-    for (validators, bound) in [(100, 1e-20), (900, 3.8e-12), (2000, 2.2e-11)] {
+    const SEEDS_A_DAY: f64 = 810_000.0;
+    // The largest network with each margin, and sizes at which the number of windows binds.
+    let sizes = [(100, 35), (630, 35), (750, 35), (900, 35), (900, 36), (999, 36), (1023, 37)];
+    for (validators, margin) in sizes.into_iter().chain([(1248, 37), (1650, 38), (1998, 39)]) {
         let rules = Rules { validators, ..Rules::default() };
-        let chance = |skipped| chance_of_passing(&rules, skipped, 35);
+        let chance = |skipped| chance_of_passing(&rules, skipped, margin);
         let worst_list = (1..=validators / 3).map(chance).fold(0.0, f64::max);
         let by_any_walk = chance(0) + 2.0 * worst_list;
+        let windows = windows(&Seats::full(validators), margin);
+        let a_day = by_any_walk * windows as f64 * SEEDS_A_DAY;
         println!(
-            "{validators}: {:.1e} and twice {worst_list:.1e} make {by_any_walk:.1e}",
-            chance(0)
+            "{validators}, {margin}: {by_any_walk:.1e} in {windows} orders, {a_day:.1e} a day"
         );
-        assert!(by_any_walk < bound);
+        assert!(a_day < 5e-5);
+    }
+}
+
+#[test]
+fn the_samples_of_a_height_lie_side_by_side() {
+    let (shuffle, windows) = (order(1023, 0, &[], &[]), windows(&Seats::full(1023), 37));
+    for (blocks, length, most) in [(16, 37, 1), (14, 50, 1), (62, 39, 4), (170, 39, 10)] {
+        let mut runs = [0; 1023];
+        for order in (0..blocks).map(|nth| shuffle.window(nth, windows)) {
+            order.first(length).iter().for_each(|&id| runs[usize::from(id)] += 1);
+        }
+        assert!(runs.iter().all(|&count| count <= most), "{blocks}: {:?}", runs.iter().max());
+    }
+}
+
+#[test]
+fn a_window_is_stored_as_its_draw_and_leaves_the_benched_last() {
+    let shuffle = order(90, 0, &[3, 80], &[5]);
+    for window in (0..70).map(|nth| shuffle.window(nth, 64)) {
+        assert_eq!(window.validators[88..], shuffle.validators[88..]);
+        assert_eq!(Order::from(Draw::from(window.clone())), window);
     }
 }
 
@@ -63,7 +88,7 @@ fn an_order_with_vacant_seats_is_that_of_the_occupied_ones() {
 fn order_of(seats: Seats, seed: u16, last: &[u16], skipped: &[u16]) -> Order {
     let list = |names: &[u16]| SkipList::new(&seats, names.iter().copied());
     let (seed, walks) = (Digest::of(&[&seed.to_be_bytes()]), [list(&[]), list(skipped), list(&[])]);
-    Draw { seed, last: list(last), walks, seats }.into()
+    Draw { seed, last: list(last), walks, seats, start: 0 }.into()
 }
 
 #[test]

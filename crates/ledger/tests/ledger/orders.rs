@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{Chance, ORDERS_PER_HEIGHT};
+use lattice_ledger::Chance;
 use lattice_protocol::*;
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ fn a_producer_cannot_choose_its_order_and_a_leader_has_few_to_choose_from() {
         net.log(&entries).logged.into_iter().map(|it| net.order(it)).collect::<BTreeSet<_>>()
     };
     let all = orders((0..320).map(|nth| block(nth % 40, nth.into())).collect());
-    assert_eq!(all.len(), ORDERS_PER_HEIGHT);
+    assert_eq!(all.len(), 16);
     for other in [block(7, u32::MAX), Block { units: 9, ..block(0, 0) }] {
         assert_eq!(orders(vec![other]), orders(vec![block(0, 0)]));
     }

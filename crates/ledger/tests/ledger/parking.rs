@@ -5,8 +5,7 @@ use crate::{
     harness::*,
 };
 use lattice_ledger::{
-    Admissibility, AlarmKind, Effects, ORDERS_PER_HEIGHT, OWN_PLACES, PARKING_PLACES, Refusal,
-    SPARE_PLACES,
+    Admissibility, AlarmKind, Effects, OWN_PLACES, PARKING_PLACES, Refusal, SPARE_PLACES,
 };
 use lattice_protocol::*;
 use std::{collections::BTreeSet, ops::Range};
@@ -141,7 +140,7 @@ fn blocks_that_are_sent_again_share_the_orders_of_their_height() {
     let new = (0..40).map(|shard| Entry::Block(signed(block(shard, 1))));
     let logged = net.log(&Vec::from_iter(old.into_iter().chain(new))).logged;
     let orders = BTreeSet::from_iter(logged.iter().map(|&block| net.order(block)));
-    assert_eq!((logged.len(), orders.len()), (80, ORDERS_PER_HEIGHT));
+    assert_eq!((logged.len(), orders.len()), (80, 64));
 }
 
 /// Validator 1 objects to a parked block and rotates its key, while its producer keeps sending it.

@@ -156,7 +156,8 @@ fn two_stand_in_for_a_seat_with_a_long_queue() {
     let entries: Vec<_> = blocks.iter().map(|&it| Entry::Block(signed(it))).collect();
     // Backers are never passed over, so they vouch first.
     net.act(|net| {
-        net.after(SECOND / 2, &entries);
+        // The samples of one height would lie side by side.
+        entries.iter().for_each(|&entry| _ = net.after(SECOND / 48, &[entry]));
         for block in blocks.iter().map(Block::reference) {
             net.read_all(&net.order(block)[..3], block, valid(500));
         }
