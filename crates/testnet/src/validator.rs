@@ -8,6 +8,7 @@ mod newcomers;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod uplink;
 
 pub use liar::ScriptedLiar;
@@ -33,6 +34,7 @@ use lattice_store::{FolderDisk, SigningDisk, SigningFile};
 use meter::MeteredTap;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, process::ExitCode, sync::Arc};
+use tokio::runtime::Builder;
 
 pub const SUBCOMMAND: &str = "test-validator";
 /// The variable that holds the pid of the supervisor which this process must not outlive.
@@ -125,6 +127,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             heights: SharedLog::open(&args.run.join(files::HEIGHTS))?,
         };
         let socket = FaultySocket::new(socket, &everyone.validators, plan, me, clock);
+        let (carrier, runtime) =
+            (socket.carrier(), Builder::new_current_thread().enable_time().build()?);
+        std::thread::Builder::new()
+            .name("lines".into())
+            .spawn(move || runtime.block_on(carrier))?;
         let (mut socket, disk) = (socket.metered(traffic), Arc::new(FolderDisk::open(&args.data)?));
         let (key, folder, record) = (keys.in_use(), disk.clone(), signing.clone());
         let seed = rand::random();

@@ -1,6 +1,6 @@
 //! The scenario's lines, `partition` and `lag`, done to what a validator sends.
 
-use super::{TrafficMeter, uplink::Queue};
+use super::{TrafficMeter, transit::Transit, uplink::Queue};
 use crate::{machine::Clock, plan::Plan, records::Count, scenario::Kind};
 use lattice_link::{DATAGRAM_BYTES, Socket};
 use lattice_protocol::{Member, ValidatorId};
@@ -10,20 +10,17 @@ use std::{
     collections::BTreeMap,
     io,
     net::SocketAddr,
-    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::Instant;
 
-/// Beyond this, a lagging link loses what it is given, as a router's queue would.
-const MOST_DELAYED_BYTES: usize = 16 << 20;
 /// Datagrams of one burst that are due this close together leave in one system call. Timers are no finer.
 const TIMER_STEP: Duration = Duration::from_millis(1);
 
 pub struct FaultySocket<S, C> {
-    inner: S,
+    transit: Arc<Transit<S>>,
     seats: BTreeMap<SocketAddr, ValidatorId>,
     plan: Arc<Plan>,
     me: ValidatorId,
@@ -31,20 +28,16 @@ pub struct FaultySocket<S, C> {
     rng: ChaCha8Rng,
     uplink: Option<Queue>,
     meter: Option<TrafficMeter>,
-    delayed: BTreeMap<Instant, Vec<(ValidatorId, Vec<u8>)>>,
-    delayed_bytes: usize,
-    timer: Pin<Box<Sleep>>,
 }
 
 impl<S: Socket, C: Clock> FaultySocket<S, C> {
-    /// Call it inside a Tokio runtime.
+    /// Nothing that is delayed leaves unless [`Self::carrier`] runs.
     pub fn new(inner: S, members: &[Member], plan: Arc<Plan>, me: ValidatorId, clock: C) -> Self {
-        let (rng, timer) =
-            (plan.scenario.rng("loss", me.into()), Box::pin(sleep_until(Instant::now())));
+        let rng = plan.scenario.rng("loss", me.into());
         let seat_at = |(seat, member): (_, &Member)| Some((member.address.parse().ok()?, seat));
         let seats = (0..).zip(members).filter_map(seat_at).collect();
         Self {
-            inner,
+            transit: Transit::new(inner),
             seats,
             uplink: plan.lines.uplink(me).map(|uplink| Queue::new(uplink, Instant::now())),
             plan,
@@ -52,10 +45,12 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
             clock,
             rng,
             meter: None,
-            delayed: BTreeMap::new(),
-            delayed_bytes: 0,
-            timer,
         }
+    }
+
+    /// It never ends.
+    pub fn carrier(&self) -> impl Future<Output = ()> + use<S, C> {
+        self.transit.clone().carry()
     }
 
     pub fn metered(self, meter: TrafficMeter) -> Self {
@@ -77,26 +72,6 @@ impl<S: Socket, C: Clock> FaultySocket<S, C> {
         }
         (delay, arriving)
     }
-
-    fn release(&mut self, context: &mut Context<'_>) {
-        while let Some(next) = self.delayed.first_entry() {
-            if *next.key() > Instant::now() {
-                self.timer.as_mut().reset(*next.key());
-                if self.timer.as_mut().poll(context).is_pending() {
-                    return;
-                }
-            }
-            if let Some(meter) = &self.meter {
-                let (sends, overdue) = (next.get().len() as u64, next.key().elapsed());
-                meter.count(Count::DelayedSends, sends, (self.clock)());
-                meter.count(Count::OverdueUs, sends * overdue.as_micros() as u64, (self.clock)());
-            }
-            for (to, datagrams) in next.remove() {
-                self.delayed_bytes -= datagrams.len();
-                self.inner.send(to, &datagrams);
-            }
-        }
-    }
 }
 
 impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
@@ -107,7 +82,7 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
             self.meter
                 .iter()
                 .for_each(|meter| meter.note_sent(datagrams.len(), datagrams.len(), time));
-            return self.inner.send(to, datagrams);
+            return self.transit.socket().send(to, datagrams);
         }
         let (now, mut bursts) = (Instant::now(), Vec::<(Instant, Vec<u8>)>::new());
         let mut taken = 0;
@@ -122,12 +97,7 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
             }
         }
         self.meter.iter().for_each(|meter| meter.note_sent(datagrams.len(), taken, time));
-        for (left, burst) in bursts {
-            if self.delayed_bytes < MOST_DELAYED_BYTES {
-                self.delayed_bytes += burst.len();
-                self.delayed.entry(left + delay).or_default().push((to, burst));
-            }
-        }
+        bursts.into_iter().for_each(|(left, burst)| self.transit.delay(left + delay, to, burst));
     }
 
     /// Every operator of a seat listens at its first address, and suffers that seat's faults.
@@ -142,19 +112,22 @@ impl<S: Socket, C: Clock> Socket for FaultySocket<S, C> {
         context: &mut Context<'_>,
         deliver: &mut dyn FnMut(&[u8], SocketAddr),
     ) -> Poll<io::Result<()>> {
-        self.release(context);
-        let time = (self.clock)();
-        self.inner.poll_receive(context, &mut |datagram, source| {
+        let (time, (sends, overdue)) = ((self.clock)(), self.transit.take_sent());
+        if let Some(meter) = self.meter.as_ref().filter(|_| sends > 0) {
+            meter.count(Count::DelayedSends, sends, time);
+            meter.count(Count::OverdueUs, overdue.as_micros() as u64, time);
+        }
+        self.transit.socket().poll_receive(context, &mut |datagram, source| {
             self.meter.iter().for_each(|meter| meter.note_received(datagram.len(), time));
             deliver(datagram, source);
         })
     }
 
     fn look_up(&mut self, peer: ValidatorId) {
-        self.inner.look_up(peer);
+        self.transit.socket().look_up(peer);
     }
 
     fn send_errors(&self) -> u64 {
-        self.inner.send_errors()
+        self.transit.socket().send_errors()
     }
 }

@@ -8,7 +8,6 @@ use lattice_protocol::{
 };
 use std::{
     collections::BTreeSet,
-    future::poll_fn,
     io,
     sync::mpsc,
     task::{Context, Poll},
@@ -68,8 +67,7 @@ async fn sent(event: &str, from: u16, to: u16, clock: fn() -> Duration) -> Optio
     let ((recorder, record), began) = (mpsc::channel(), Instant::now());
     let mut socket = FaultySocket::new(Recorder(recorder), &[], plan(3, event), from, clock);
     socket.send(to, &vec![0; 1000 * DATAGRAM_BYTES]);
-    let receive = poll_fn(|context| socket.poll_receive(context, &mut |_, _| ()));
-    timeout(Duration::from_secs(9), receive).await.unwrap_err();
+    timeout(Duration::from_secs(9), socket.carrier()).await.unwrap_err();
     record.try_recv().ok().map(|(_, count, at)| (count, (at - began).as_millis()))
 }
 
@@ -113,8 +111,7 @@ async fn an_uplink_passes_what_its_queue_holds_at_its_rate_and_the_distance_adds
     for _ in 0..2 {
         let began = Instant::now();
         (1..=2).for_each(|to| socket.send(to, &vec![0; 15 * DATAGRAM_BYTES]));
-        let receive = poll_fn(|context| socket.poll_receive(context, &mut |_, _| ()));
-        timeout(Duration::from_secs(1), receive).await.unwrap_err();
+        timeout(Duration::from_secs(1), socket.carrier()).await.unwrap_err();
         let sent = Vec::from_iter(record.try_iter());
         let count = |peer| sent.iter().filter(|it| it.0 == peer).map(|it| it.1).sum::<usize>();
         assert_eq!([count(1), count(2)], [15, 6]);
