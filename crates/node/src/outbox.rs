@@ -32,11 +32,12 @@ struct Pending {
     added_us: u64,
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
+    is_reviewed: bool,
 }
 
 impl Pending {
     fn new(entry: Entry, added_us: u64) -> Self {
-        Self { entry, is_own: false, reply: None, added_us, sent: None }
+        Self { entry, is_own: false, reply: None, added_us, sent: None, is_reviewed: false }
     }
 
     fn is_due(&self, leader: ValidatorId, now: Instant) -> bool {
@@ -67,6 +68,10 @@ pub struct Outbox {
 impl Outbox {
     pub fn len(&self) -> usize {
         self.pending.len()
+    }
+
+    pub fn has_new(&self) -> bool {
+        self.pending.last().is_some_and(|pending| !pending.is_reviewed)
     }
 
     /// Those with signatures of their own.
@@ -134,7 +139,8 @@ impl Outbox {
     /// Tells a client whose entry this final height counted. Others with a copy hear "repeat", as
     /// does one whose copy never left here: the log had it from elsewhere.
     pub fn note_final(&mut self, entries: &[Entry], effects: &Effects) {
-        if self.pending.iter().all(|pending| pending.reply.is_none()) {
+        let mut awaited = Vec::from_iter(self.pending.iter_mut().filter(|it| it.reply.is_some()));
+        if awaited.is_empty() {
             return;
         }
         let taken = entries.iter().zip(&effects.admissions);
@@ -142,9 +148,11 @@ impl Outbox {
             taken.filter(|(_, it)| **it == Admissibility::Admissible).map(|(entry, _)| *entry);
         // A held objection counts at the class, in a height that need not hold it.
         let reports = effects.counted.iter().map(|(block, it)| Entry::Report(it.report(*block)));
-        for entry in taken.filter(|entry| !matches!(entry, Entry::Report(_))).chain(reports) {
+        for entry in
+            taken.filter(|it| !matches!(it, Entry::Report(_) | Entry::Vouch(_))).chain(reports)
+        {
             let mut is_told = false;
-            for pending in self.pending.iter_mut().filter(|pending| pending.entry == entry) {
+            for pending in awaited.iter_mut().filter(|pending| pending.entry == entry) {
                 let Some(reply) = pending.reply.take() else { continue };
                 if is_told || pending.sent.is_none() {
                     _ = reply.send(Admissibility::Repeat);
@@ -157,10 +165,19 @@ impl Outbox {
     }
 
     /// Answers and drops what the log will not take. `tip` is ahead of `settled` but not final.
-    pub fn review(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
+    pub fn review(&mut self, ledgers: Ledgers) {
+        self.pending.iter_mut().for_each(|pending| pending.is_reviewed = false);
+        self.review_new(ledgers);
+    }
+
+    /// The same for what has come since the last review, which is enough while the ledgers stay.
+    pub fn review_new(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
         let has_room =
             self.pending.iter().filter(|it| it.is_own).count() <= MAX_KEPT_FOR_LOST_BLOCKS;
         self.pending.retain_mut(|pending| {
+            if std::mem::replace(&mut pending.is_reviewed, true) {
+                return true;
+            }
             let admissibility = settled.admissibility(&pending.entry);
             if let Entry::Block(block) = &pending.entry
                 && tip.now_us() >= pending.added_us + planner.settings.turned_away_after_us
@@ -206,6 +223,11 @@ impl Outbox {
     }
 
     pub fn has_vouch_due(&self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> bool {
+        if self.pending.len() <= MAX_SHEET_LINES {
+            // Mostly it is the newest, and no other need be looked up.
+            let mut newest_first = self.pending.iter().rev();
+            return newest_first.any(|it| it.is_due(leader, now) && it.is_vouch_for(ledger));
+        }
         let lines = self.pending.iter().filter(|it| it.is_vouch_for(ledger));
         lines.take(MAX_SHEET_LINES).any(|it| it.is_due(leader, now))
     }
