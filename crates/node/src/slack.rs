@@ -4,7 +4,7 @@
 //! misses the next batch, and takes a sync of its own. With them a height is two syncs, the signing
 //! record and then the journal, and the lane answers during the first.
 
-use crate::timers::{LONGEST_EXPECTED_SYNC, LONGEST_FOR_LANE, LONGEST_SUDDEN_SYNC};
+use crate::timers::{LONGEST_EXPECTED_SYNC, LONGEST_FOR_LANE, LONGEST_SUDDEN_SYNC, QUICK_SYNC};
 use lattice_ordering::Delays;
 use std::time::Duration;
 
@@ -26,12 +26,14 @@ pub struct Slack {
     pub for_proposal: Duration,
     /// The longest that an answer waits for a vote whose sync it can share.
     pub for_vote: Duration,
+    /// Otherwise a batch is planned first, so that the lane works during the vote's syncs.
+    pub votes_before_planning: bool,
 }
 
 impl Slack {
     pub fn of(delays: Delays) -> Self {
         if !delays.are_slow() {
-            return Self::default();
+            return Self { votes_before_planning: delays.sync <= QUICK_SYNC, ..Self::default() };
         }
         let view = delays.view();
         Self {
@@ -39,6 +41,7 @@ impl Slack {
             for_stragglers: view / 32,
             for_proposal: delays.sync / 4,
             for_vote: delays.sync * 3,
+            votes_before_planning: false,
         }
     }
 }

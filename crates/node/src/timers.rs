@@ -118,6 +118,8 @@ pub const SUSPECTS_APART: Duration = ms(900);
 /// Timeouts grow by three times that, so syncs of about twice the latter still fit.
 pub const LONGEST_SUDDEN_SYNC: Duration = secs(2);
 pub const LONGEST_EXPECTED_SYNC: Duration = secs(5);
+/// A vote's two syncs then hold the lane up for about as long as a busy height's plan would the vote.
+pub const QUICK_SYNC: Duration = ms(5);
 /// Between two writes of old verdicts. It is the rest that five syncs of 2 s earn.
 pub const LONGEST_REST: Duration = secs(40);
 /// Each reads a little, so that finding damage does not hold up votes.
