@@ -11,6 +11,14 @@ pub(crate) struct Line {
     pub sheet: usize,
     /// This line and the later ones, which cannot be left out without it.
     pub to_the_end: usize,
+    /// The first of a sheet's routine vouches stands for so many. For any other this is 0.
+    pub routine: usize,
+}
+
+impl Line {
+    pub fn vouches(self) -> usize {
+        self.routine.max(1)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,7 +46,7 @@ fn tails(sought: impl Lines) -> Vec<Tail> {
     for line in sought.flatten() {
         tails.resize(tails.len().max(line.sheet + 1), Tail::default());
         let tail = &mut tails[line.sheet];
-        (tail.lines, tail.sought) = (tail.lines.max(line.to_the_end), tail.sought + 1);
+        (tail.lines, tail.sought) = (tail.lines.max(line.to_the_end), tail.sought + line.vouches());
     }
     tails
 }

@@ -84,6 +84,22 @@ fn a_vote_against_a_block_cannot_ride_in_with_a_vouch() {
 }
 
 #[test]
+fn routine_vouches_help_others_that_no_one_asked_for_to_a_margin() {
+    let (mut pool, mut net) = (Pool::default(), Planned::new(90, 3, 12));
+    let block = net.act(Net::submit);
+    net.planner.settings.calm_batch_entries = 0;
+    let order = net.net.order(block);
+    // Some of the sample are silent.
+    order[..5]
+        .iter()
+        .chain(&order[12..])
+        .for_each(|&by| offer(&mut pool, by, 0, &sheet(by, &[block])));
+    let sheets = select(&mut pool, &net).sheets;
+    let entries = Vec::from_iter(sheets.iter().flat_map(|it| it.message.entries()));
+    assert!(entries.len() < 50 && net.net.log(&entries).accepted.len() == 1);
+}
+
+#[test]
 fn padded_sheets_share_a_few_seats_and_the_least_padded_come_first() {
     let (mut pool, net, [block]) = with_blocks();
     for (author, lines) in (0..).zip([500, 500, 500, 200, 200, 200, 3, 1]) {
