@@ -360,6 +360,11 @@ impl Link {
         self.routes.usual_round_trip() + self.backlog()
     }
 
+    /// The usual one, until the peer has answered a check.
+    pub fn round_trip(&self, peer: ValidatorId) -> Duration {
+        self.routes.round_trip(peer)
+    }
+
     /// Some honest peer's clock runs at least so many times as fast as ours. It is never under 1.
     pub fn clock_lead(&self) -> f64 {
         let (silent, detoured) = self.routes.census();

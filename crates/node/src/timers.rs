@@ -49,6 +49,8 @@ pub const LINE_TOLD_EVERY: Duration = ms(5000);
 /// What reaches a leader this long after its term is passed on. Nearer peers send it again themselves,
 /// and a far one's copies are further apart than this.
 pub const FORWARDED_AFTER: Duration = ms(400);
+/// A peer whose round trip is this much longer than usual may miss every term. What it sends is passed on at once.
+pub const FAR_BY: Duration = ms(250);
 /// Longer than any round trip at which a validator can follow the log. No one else can be made to forward.
 pub const FORWARDED_UNTIL: Duration = secs(10);
 /// A leader looks this often for entries that should not wait for its usual pace.

@@ -1,8 +1,9 @@
 //! Views come in terms, each with one leader.
 
-/// Views that one leader serves in a row. A censor holds entries back for its whole term, and a
-/// block needs two or three honest terms within its minute.
-pub const TERM_VIEWS: u64 = 4;
+/// Views that one leader serves in a row. A censor holds entries back for its whole term, and among a
+/// lying third the slowest hundredth of the blocks meet four such terms in a row. With one view, a
+/// leader would be known too late for the entries to reach it (`journal/terms-of-two-views.md`).
+pub const TERM_VIEWS: u64 = 2;
 
 /// Views and terms count from 1.
 pub fn term_of(view: u64) -> u64 {

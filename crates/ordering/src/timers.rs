@@ -15,12 +15,11 @@ pub const SILENCE: Duration = ms(1500);
 /// From entering a view to its notarization. It is less than a height may add to log time, so a
 /// leader that stalls does not stop the clock on which blocks' deadlines run.
 pub const VIEW_TIMEOUT: Duration = ms(2500);
-/// A leader resigns after this much log time, rather than have a view cut short by the timeout of
-/// its term. Honest heights of 1.4 s fit.
-pub const LONGEST_TERM_US: u64 = 2_900_000;
-/// The longest that a term may last, however busy its leader keeps it. An honest one takes
-/// 1.8 to 2.6 s, and what is allowed beyond that adds to censors' share of the time.
+/// The longest that a term may last, however busy its leader keeps it. Honest heights of 1.4 s fit.
 pub const TERM_TIMEOUT: Duration = ms(3300);
+/// The same while views have long been quick. An honest term then takes 0.5 to 1.3 s, and what is
+/// allowed beyond that adds to the share of the time that stalling leaders take.
+pub const BRISK_TERM_TIMEOUT: Duration = ms(1600);
 /// What a failed term adds to the timeouts. A leader that was late, and not dead, shows that they
 /// were too short.
 pub const STRETCH_IF_SILENT: Duration = ms(50);
@@ -50,6 +49,8 @@ pub const POLL: Duration = ticks(1);
 
 /// Between asks for a missing vote, unless half a round trip is longer.
 pub const PROD_EVERY: Duration = ticks(2);
+/// From here on, a hop is worth a second copy of a term's last notarize vote, for the next leader.
+pub const WIDE_ROUND_TRIP: Duration = ms(15);
 /// From here on, what opens a view is sent twice (`journal/long-paths.md`).
 pub const LONG_ROUND_TRIP: Duration = secs(1);
 /// How long after it was asked for that prodding goes on. It outlasts 30% loss among 600 voters.

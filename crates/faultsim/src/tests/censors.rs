@@ -15,12 +15,12 @@ use lattice_protocol::Secret;
 use rayon::prelude::*;
 use std::ops::Range;
 
-/// A term of such heights takes 12 s.
+/// A term takes 12 s where a round trip takes 2.8 s, if it fails.
 const TERMS_A_MINUTE: usize = 5;
-/// The censors' six terms, and two for the block itself.
-const LONGEST_WAIT_OF_SEED_0: Millis = 8 * 12_000;
+/// The censors' six terms, and six for the block itself.
+const LONGEST_WAIT_OF_SEED_0: Millis = 12 * 6000;
 
-/// A dispute's window holds only two or three terms of such heights.
+/// A dispute's window holds only five or six terms of such heights.
 fn on_slow_heights(trick: Trick, seed: u64) -> Plan {
     let scenario = "traffic.work = '200ms'
         event = [{ at = '0s', kind = 'false-timeouts', group = 'liars', per_minute = 6, silent = true }]";
@@ -59,13 +59,7 @@ fn assert_right_on_slow_heights(trick: Trick, seeds: Range<u64>) {
 
 #[test]
 fn those_who_log_nothing_get_no_good_block_rejected() {
-    assert_right_on_slow_heights(Trick::Censor, 1..16);
-}
-
-#[test]
-#[should_panic(expected = "no progress")]
-fn known_issue_k16_censors_who_win_every_term_of_a_minute_leave_it_a_verdict() {
-    assert_right_on_slow_heights(Trick::Censor, 0..1);
+    assert_right_on_slow_heights(Trick::Censor, 0..16);
 }
 
 /// Keeps the known issue from hiding a halt or a wrong verdict.
@@ -85,7 +79,9 @@ fn nor_do_those_who_leave_out_only_its_reports() {
 #[test]
 #[should_panic(expected = "censors made verdicts late")]
 fn known_issue_k16_censors_who_win_every_term_of_a_minute_delay_no_block() {
-    let mut plan = Plan { may_be_late: false, ..on_slow_heights(Trick::Censor, 0) };
+    let farther = Fault::Weather(Weather { delay: 1400, jitter: 100, ..Weather::default() });
+    let faults = vec![(1000, farther)];
+    let mut plan = Plan { may_be_late: false, faults, ..on_slow_heights(Trick::Censor, 0) };
     plan.traffic.lasts = 40_000;
     assert!(do_liars_win_a_minute(&plan));
     assert_not_late(&plan, "censors");

@@ -84,7 +84,7 @@ fn a_node_that_sleeps_from_its_hello_until_it_is_absent_says_hello_again() {
 fn slow_censors_cannot_hold_the_log_for_long() {
     let plan = with_two_liars(plan(7, 60_000, Vec::new()), Trick::Dawdle);
     let longest_ms = run(&plan).unwrap().longest_term_ms;
-    assert!((2000..5900).contains(&longest_ms), "{longest_ms}");
+    assert!((800..2950).contains(&longest_ms), "{longest_ms}");
 }
 
 #[test]

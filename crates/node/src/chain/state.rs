@@ -11,10 +11,7 @@ use lattice_protocol::{
     Change, Checkpoint, Committee, Digest, Entry, Header, PROTOCOL_VERSION, SnapshotParts, Work,
     merkle::Frontier,
 };
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::sync::{Arc, LazyLock};
 use tokio::time::Instant;
 
 /// The ledger after one batch.
@@ -31,8 +28,6 @@ pub struct State {
     pub drift: Drift,
     /// Like the drift, it is no part of the agreed state. So no proposal or vote waits for it.
     pub planner: LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>,
-    /// The log time of the first height of this leader's term, or of a snapshot within it.
-    term_began_us: u64,
     verdicts: Frontier,
     /// At a snapshot height.
     pub(super) encoded: Option<Bytes>,
@@ -103,7 +98,6 @@ impl State {
             entries: Vec::new(),
             effects: Arc::default(),
             drift: if header.height == 0 { Drift::none(now) } else { Drift::unknown(now) },
-            term_began_us: header.time_us,
             verdicts,
             encoded: None,
         }
@@ -118,16 +112,10 @@ impl State {
         self.header.version < 6
     }
 
-    fn shares_term(&self, view: u64) -> bool {
-        term_of(self.header.view) == term_of(view)
-    }
-
-    /// Whether this height's leader has had its time, and should not go on to `view`. Skip lists
-    /// age in terms, so while one is awaited a term has a single height.
-    pub fn ends_term_before(&self, view: u64, longest_term: Duration) -> bool {
-        let longest_us = longest_term.as_micros() as u64;
-        let is_spent = self.header.time_us - self.term_began_us >= longest_us;
-        self.shares_term(view) && (is_spent || self.planner.wants_short_terms())
+    /// Whether this height's leader should not go on to `view`. Skip lists age in terms, so while one
+    /// is awaited a term has a single height.
+    pub fn ends_term_before(&self, view: u64) -> bool {
+        term_of(self.header.view) == term_of(view) && self.planner.wants_short_terms()
     }
 
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.
@@ -211,14 +199,6 @@ impl State {
             planner.follow(&ledger, &news);
             planner
         };
-        Self {
-            entries,
-            effects,
-            drift,
-            term_began_us: if self.shares_term(view) { self.term_began_us } else { time_us },
-            encoded,
-            planner: LazyLock::new(Box::new(plan)),
-            ..state
-        }
+        Self { entries, effects, drift, encoded, planner: LazyLock::new(Box::new(plan)), ..state }
     }
 }

@@ -8,9 +8,10 @@ use crate::{
     Message,
     author::in_brief,
     petitions,
-    timers::{FORWARDED_AFTER, FORWARDED_UNTIL},
+    timers::{FAR_BY, FORWARDED_AFTER, FORWARDED_UNTIL},
 };
 use lattice_protocol::{Entry, MAX_SHEET_LINES, ValidatorId};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Of one message. A far peer sends the rest again.
@@ -27,8 +28,20 @@ impl Node {
         }
     }
 
+    /// Whether an offer from this peer misses this node's last proposal.
+    pub(super) fn comes_too_late(&self, from: ValidatorId) -> bool {
+        !self.leads_soon() || (self.replica.has_led() && self.is_far(from))
+    }
+
+    /// A nearer peer will reach the next leader in time by itself.
+    fn is_far(&self, peer: ValidatorId) -> bool {
+        let link = &self.network.link;
+        peer != self.seat.me && link.round_trip(peer) >= link.usual_round_trip() + FAR_BY
+    }
+
     pub(super) fn forward(&mut self, from: ValidatorId, offer: Message, now: Instant) {
-        let is_due = |led_at| (FORWARDED_AFTER..FORWARDED_UNTIL).contains(&(now - led_at));
+        let after = if self.is_far(from) { Duration::ZERO } else { FORWARDED_AFTER };
+        let is_due = |led_at| (after..FORWARDED_UNTIL).contains(&(now - led_at));
         let leader = self.replica.leader(self.replica.next_proposal());
         if let Some(leader) = leader.filter(|&leader| leader != from && from != self.seat.me)
             && self.leading.led_at.is_some_and(is_due)

@@ -7,7 +7,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_link::{Link, Priority, timers::TICK};
-use lattice_ordering::{Action, Batch, Claim, Credence, Message, Replica, term_of};
+use lattice_ordering::{Action, Batch, Claim, Credence, Message, Replica};
 use lattice_protocol::{
     Committee, Digest, Genesis, Header, Rules, Secret, Signers, ValidatorId, VoteKind,
 };
@@ -194,10 +194,6 @@ impl World {
         let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + PACE);
         let Some(view) = replica.view_to_propose(now).filter(|_| is_rested) else { return };
-        let first = self.views.iter().find(|it| term_of(it.number) == term_of(view));
-        if first.is_some_and(|first| now >= first.proposed + replica.longest_term()) {
-            return replica.resign(now);
-        }
         let body = Bytes::from(vec![view as u8; self.setting.batch * 1000]);
         let parent = replica.notarization().map(|it| it.ballot.header).unwrap_or_default();
         let header = Header { view, parent, body: Digest::of(&[&body]), ..Header::default() };

@@ -1,18 +1,18 @@
 //! When to give up on a leader.
 //!
 //! The timeouts follow what a node measures itself, its round trips and its syncs, which no leader
-//! can inflate. Failed terms stretch them only a little: doubling after each would let a run of
+//! can inflate, and the usual length of a view. Failed terms stretch them only a little: doubling after each would let a run of
 //! bad leaders hold up the log for minutes.
 
 use crate::{
     TERM_VIEWS, term_of,
     timers::{
-        BRISK_VIEW, LIFE_SHOWN_EVERY, LONGEST_LED_VIEW, LONGEST_TERM_US, MAX_STRETCH_IF_LATE,
+        BRISK_TERM_TIMEOUT, BRISK_VIEW, LIFE_SHOWN_EVERY, LONGEST_LED_VIEW, MAX_STRETCH_IF_LATE,
         MAX_STRETCH_IF_SILENT, SILENCE, SLOW_VIEW, STRETCH_IF_LATE, STRETCH_IF_SILENT,
         TERM_TIMEOUT, VIEW_TIMEOUT,
     },
 };
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
 
 /// After this many leaders in a row have fallen silent for good, someone may be hunting them. Each
@@ -25,6 +25,11 @@ const HUNT_UNTIL_LEADERS: u32 = 64;
 /// What a view can wait for in a row: two syncs at a voter and one at the leader, and four hops.
 const SYNCS_IN_A_VIEW: u32 = 3;
 const ROUND_TRIPS_IN_A_VIEW: u32 = 2;
+
+/// The usual view is the median of so many. A third that draws its own views out seldom makes it.
+const REMEMBERED_VIEWS: usize = 31;
+/// So many of those fit a term. Leaders on the farthest continent take half as long again as most.
+const USUAL_VIEWS_IN_A_TERM: u32 = 2 * TERM_VIEWS as u32;
 
 /// What this node has lately measured.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +60,10 @@ pub struct Timeouts {
     led_view: Duration,
     /// What the lines need for the proposal of this view.
     spreading: Duration,
+    /// How long the last notarized views took, the oldest first.
+    views: VecDeque<Duration>,
+    /// Their median, once there are enough.
+    usual_view: Option<Duration>,
     term_began: Instant,
     view_began: Instant,
     /// The view's start, or its leader's last word since.
@@ -74,6 +83,8 @@ impl Timeouts {
             stretch,
             led_view,
             spreading,
+            views: VecDeque::new(),
+            usual_view: None,
             term_began,
             view_began,
             heard,
@@ -96,16 +107,13 @@ impl Timeouts {
         self.stretch + self.measured_view()
     }
 
-    /// What all the views of a term need on measured delays alone, with a view to spare. On a slow
-    /// network a term that is cut short costs more than a censor could.
-    fn slow_term(&self) -> Duration {
-        self.measured_view() * (TERM_VIEWS as u32 + 1)
-    }
-
-    /// The log time from a term's first height after which its leader starts no further view. On a
-    /// slow network that view and its parent's must both fit before the term times out.
-    pub fn longest_term(&self) -> Duration {
-        Duration::from_micros(LONGEST_TERM_US).max(self.slow_term() / 2)
+    /// How long a leader has for all its views.
+    pub fn term(&self) -> Duration {
+        let measured = self.measured_view();
+        // On a slow network a term that is cut short costs more than a censor could.
+        let most = (TERM_TIMEOUT + self.allowance() * 2).max(measured * (TERM_VIEWS as u32 + 1));
+        let usual = self.usual_view.map(|usual| usual.max(measured) * USUAL_VIEWS_IN_A_TERM);
+        usual.map_or(most, |usual| (usual.max(BRISK_TERM_TIMEOUT) + self.stretch * 2).min(most))
     }
 
     pub fn view_began(&self) -> Instant {
@@ -131,8 +139,7 @@ impl Timeouts {
     }
 
     pub fn deadline(&self) -> Instant {
-        let extra = self.allowance();
-        let term = (TERM_TIMEOUT + extra * 2).max(self.slow_term());
+        let (extra, term) = (self.allowance(), self.term());
         let view = VIEW_TIMEOUT + self.stretch * 3 / 2 + self.measured_view() * 2;
         let out_of_time = (self.view_began + view).min(self.term_began + term) + self.spreading;
         (self.heard + self.hastened(SILENCE) + extra).min(out_of_time)
@@ -150,11 +157,21 @@ impl Timeouts {
     }
 
     pub fn view_was_notarized(&mut self, now: Instant) {
+        self.remember(now - self.view_began);
         let needed = (now - self.view_began).saturating_sub(BRISK_VIEW);
         self.stretch = needed.clamp(self.stretch * 3 / 4, self.stretch);
         self.led_view = needed.clamp(self.led_view * 3 / 4, self.led_view);
         (self.view_began, self.heard, self.spreading) = (now, now, Duration::ZERO);
         (self.silent_term, self.dead_leaders) = (None, 0);
+    }
+
+    fn remember(&mut self, view: Duration) {
+        self.views.push_back(view);
+        if self.views.len() == REMEMBERED_VIEWS {
+            let mut views = Vec::from_iter(self.views.iter().copied());
+            self.usual_view = Some(*views.select_nth_unstable(REMEMBERED_VIEWS / 2).1);
+            self.views.pop_front();
+        }
     }
 
     /// Our own proposal got its quorum after this time.

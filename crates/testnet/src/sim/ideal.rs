@@ -3,10 +3,11 @@
 use super::{
     Timing,
     faults::Condition,
+    lines::patience::Patience,
     micros,
     network::{Network, Opening, Term},
 };
-use lattice_ordering::{LONGEST_TERM_US, TERM_TIMEOUT, VIEW_TIMEOUT};
+use lattice_ordering::VIEW_TIMEOUT;
 use lattice_protocol::{Entry, ValidatorId};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -25,6 +26,7 @@ pub(super) struct Ideal {
     proposed_us: u64,
     /// From then until the notarization.
     round_us: u64,
+    patience: Patience,
 }
 
 impl Ideal {
@@ -34,6 +36,7 @@ impl Ideal {
             entry_cost: timing.entry_cost.unwrap_or(ENTRY_COST),
             proposed_us: 0,
             round_us: 0,
+            patience: Patience::new(),
         }
     }
 }
@@ -57,6 +60,7 @@ impl Network for Ideal {
 
     fn propose(&mut self, now_us: u64, _: ValidatorId, entries: &[Entry], _: &[Condition]) -> bool {
         self.proposed_us = now_us;
+        self.patience.note_notarization(now_us);
         self.round_us = self.vote_round_us + micros(self.entry_cost * entries.len() as u32);
         true
     }
@@ -82,8 +86,7 @@ impl Network for Ideal {
     }
 
     fn is_spent(&self, term: &Term) -> bool {
-        let term_us: u64 = term.steps_us.iter().sum();
-        term_us - term.steps_us[0] >= LONGEST_TERM_US || term_us >= micros(TERM_TIMEOUT)
+        term.steps_us.iter().sum::<u64>() >= self.patience.term_us()
     }
 
     fn opening(&self, term: &Term, all: &[Condition]) -> Opening {
@@ -91,8 +94,8 @@ impl Network for Ideal {
         // A leader's lag holds up both its proposal and its certificate, until voters give up on it.
         let lag_us = term.leader.map_or(0, |leader| 2 * micros(all[usize::from(leader)].delay));
         let term_us: u64 = term.steps_us.iter().sum();
-        let left_us = micros(VIEW_TIMEOUT).min(micros(TERM_TIMEOUT) - term_us);
+        let left_us = micros(VIEW_TIMEOUT).min(self.patience.term_us().saturating_sub(term_us));
         let earliest_us = proposed_us + round_us + lag_us.min(left_us.saturating_sub(round_us));
-        Opening { seen_us: proposed_us, round_us, earliest_us }
+        Opening { proposed_us, round_us, earliest_us }
     }
 }

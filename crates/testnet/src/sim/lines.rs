@@ -5,7 +5,7 @@ mod collecting;
 mod cores;
 mod costs;
 mod meter;
-mod patience;
+pub(super) mod patience;
 mod sheets;
 mod spares;
 mod spreading;
@@ -24,11 +24,11 @@ use crate::{
 };
 use collecting::{Certified, Collection};
 use cores::Cores;
-use costs::{REQUEST_BYTES, SYNC_US};
+use costs::{CERTIFICATE_US, REQUEST_BYTES, SYNC_US, VOTE_BYTES};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
-    Shape,
-    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE, TICKET_SHOWN_EVERY},
+    Shape, TERM_VIEWS,
+    timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE, WIDE_ROUND_TRIP},
 };
 use lattice_protocol::{Entry, Signers, ValidatorId, VoteKind};
 use patience::Patience;
@@ -63,6 +63,8 @@ pub(super) struct Lines {
     /// By validator: when it had applied the latest batch, and when it entered the next view.
     seen_us: Vec<u64>,
     opened_us: Vec<u64>,
+    /// By validator: when it voted, if the latest view was notarized.
+    cast_us: Vec<Option<u64>>,
     /// By validator: from when it has sent its entries to the present leader.
     led_from_us: Vec<u64>,
     /// A leader that has not entered the next view by then is not waited for.
@@ -73,6 +75,8 @@ pub(super) struct Lines {
     patience: Patience,
     /// It counts those that fail too.
     view: u64,
+    /// The last view before the present term.
+    term_began_view: u64,
     views: Views,
     spares: Spares,
     sheets: Sheets,
@@ -101,11 +105,13 @@ impl Lines {
             seen_us: zeros.clone(),
             led_from_us: zeros.clone(),
             opened_us: zeros,
+            cast_us: Vec::new(),
             awaited_until_us: 0,
             final_us: 0,
             poll_us: 0,
             patience: Patience::new(),
             view: 0,
+            term_began_view: 0,
             spares: Spares::default(),
             sheets: Sheets::default(),
             views: Views::default(),
@@ -116,6 +122,7 @@ impl Lines {
         all.clone_into(&mut self.wires.conditions);
         self.present = self.wires.everyone().filter(|&it| self.wires.is_up(it)).collect();
         (self.view, self.poll_us) = (self.view + 1, 0);
+        self.cast_us.clear();
         let voter = self.someone();
         self.patience.measure(self.wires.usual_round_trip_us(voter));
     }
@@ -187,9 +194,28 @@ impl Lines {
         }
         self.note(Step::Proposed, [now_us]);
         self.note(Step::Heard, spread.first_pieces_us());
+        self.cast_us.clone_from(&votes.cast_us);
         self.note(Step::Voted, votes.cast_us.into_iter().flatten());
         self.note(Step::Notarized, [notarized_us]);
         Some((Certified { at_us: notarized_us, known_us }, seen_us))
+    }
+
+    /// The last votes of a term go to the next leader too, who makes its own certificate of them.
+    fn hand_over(&mut self, leader: ValidatorId) {
+        let is_whole =
+            self.view - std::mem::replace(&mut self.term_began_view, self.view) == TERM_VIEWS;
+        if !is_whole || self.patience.round_trip_us() < micros(WIDE_ROUND_TRIP) {
+            return;
+        }
+        let votes = (0..).zip(std::mem::take(&mut self.cast_us));
+        let send =
+            |(voter, cast_us): (_, Option<_>)| self.wires.send(voter, leader, VOTE_BYTES, cast_us?);
+        let mut heard_us = Vec::from_iter(votes.filter_map(send));
+        if let Some(at_us) = nth_soonest(&mut heard_us, self.wires.quorum()) {
+            let index = usize::from(leader);
+            let own_us = (at_us + CERTIFICATE_US).max(self.seen_us[index]);
+            self.opened_us[index] = own_us.min(self.opened_us[index]);
+        }
     }
 
     /// A validator that the proposal has missed fetches it from a signer, once it has the certificate.
@@ -273,9 +299,10 @@ impl Network for Lines {
 
     fn begin_term(&mut self, offers: &mut [Offer], leader: ValidatorId, rng: &mut ChaCha8Rng) {
         self.patience.begin_term(self.view_began_us());
-        let shown_us = self.view_began_us().saturating_sub(micros(TICKET_SHOWN_EVERY));
+        let shown_us = self.view_began_us().saturating_sub(TERM_VIEWS * SHORTEST_HEIGHT_US);
         let loops_us = (self.check_us, SHORTEST_HEIGHT_US.max(self.check_us));
         self.survey = Survey::take(&mut self.wires, leader, loops_us, shown_us);
+        self.hand_over(leader);
         self.led_from_us.clone_from(&self.seen_us);
         self.sheets = Sheets::default();
         offers.sort_by_key(|offer| offer.made_us);
@@ -356,15 +383,16 @@ impl Network for Lines {
         self.final_us
     }
 
-    fn is_spent(&self, term: &Term) -> bool {
-        term.steps_us[1..].iter().sum::<u64>() >= self.patience.longest_term_us()
-    }
-
     fn opening(&self, term: &Term, _: &[Condition]) -> Opening {
         let leader = usize::from(term.leader.unwrap_or_default());
         let opened_us = self.opened_us[leader].min(self.awaited_until_us);
         let seen_us = self.seen_us[leader].min(opened_us);
-        Opening { seen_us, round_us: opened_us - seen_us, earliest_us: opened_us + self.poll_us }
+        let way_us = if term.steps_us.is_empty() { self.patience.round_trip_us() } else { 0 };
+        Opening {
+            proposed_us: seen_us.saturating_sub(way_us),
+            round_us: opened_us - seen_us,
+            earliest_us: opened_us + self.poll_us,
+        }
     }
 
     fn enter_usage(&mut self, measurements: &mut Measurements) {

@@ -28,9 +28,9 @@ pub(super) struct Term {
 /// The latest height, as the next one's leader knows it.
 #[derive(Clone, Copy)]
 pub(super) struct Opening {
-    /// When it saw the batch. The pace counts from here.
-    pub seen_us: u64,
-    /// From then until it had the notarization.
+    /// When it takes the batch to have been proposed. The pace counts from here.
+    pub proposed_us: u64,
+    /// From when it saw the batch until it had the notarization.
     pub round_us: u64,
     /// The soonest that it can propose.
     pub earliest_us: u64,
@@ -82,7 +82,9 @@ pub(super) trait Network {
     fn final_us(&self) -> u64;
 
     /// Whether the term has used up its time.
-    fn is_spent(&self, term: &Term) -> bool;
+    fn is_spent(&self, _term: &Term) -> bool {
+        false
+    }
 
     fn opening(&self, term: &Term, all: &[Condition]) -> Opening;
 

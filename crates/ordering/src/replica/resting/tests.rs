@@ -188,9 +188,9 @@ fn a_prod_for_a_slow_voter_or_for_the_end_of_a_term_does_not_end_the_rest() {
 
 #[test]
 fn a_spare_rests_after_a_term_that_was_cut_short_but_not_after_one_without_a_batch() {
-    let mut log = Log::at(3);
+    let mut log = Log::at(4);
     log.network.replica.me = 15;
-    let rests = [(3, 5), (5, 9)].map(|(ended, next)| {
+    let rests = [(4, 5), (8, 9)].map(|(ended, next)| {
         log.certify_by(Ballot::nullify(ended), 20..60);
         log.network.replica.rests_in(next)
     });

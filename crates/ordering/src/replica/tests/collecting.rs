@@ -86,7 +86,7 @@ fn a_notarize_vote_goes_twice_on_a_long_path_unless_the_line_is_thin() {
         let mut network = Network::joined(<_>::default());
         network.replica.set_delays(Delays { round_trip: ms(round_trip_ms), ..Delays::default() });
         network.replica.set_line(thin_rate, 0.0);
-        network.certify(Ballot::nullify(1));
+        network.certify(Ballot::nullify(4));
         network.propose(5, None, 1);
         network.replica.notarize();
         sent(network.replica.take_actions()).len()

@@ -2,7 +2,7 @@
 
 use super::network::{Network, PEERS, sent};
 use crate::{
-    Action, Ballot, Credence, Message, Progress, Replica, TERM_VIEWS, Vote,
+    Action, Ballot, Credence, Message, Progress, Replica, Vote,
     fixtures::{certify, vote},
 };
 use lattice_protocol::{ValidatorId, VoteKind};
@@ -146,7 +146,7 @@ fn the_best_ticket_leads_and_a_worse_proposer_is_told_so() {
 fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
     let mut network = Network::starting(<_>::default());
     let nonce = network.replica.asking.nonce;
-    let nullified = certify(&network.committee, 3, Ballot::nullify(1));
+    let nullified = certify(&network.committee, 3, Ballot::nullify(4));
     let progress = Progress { view: 5, notarized: 0, finalized: 0 };
     for (nonce, certificates, joined) in [
         (nonce, vec![], None),
@@ -173,7 +173,7 @@ fn an_answer_counts_only_if_it_is_fresh_and_proves_its_claim() {
 }
 
 #[test]
-fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
+fn a_flood_about_any_view_leaves_the_tables_within_eight_views() {
     let (mut network, mut rng) = (Network::joined(<_>::default()), StdRng::seed_from_u64(1));
     let signature = vote(&network.committee, 0, Ballot::nullify(0)).signature;
     for round in 0..20_000 {
@@ -217,7 +217,7 @@ fn a_flood_about_any_view_leaves_the_tables_within_two_terms() {
         let Replica { collections, own_votes, proposals, .. } = &network.replica;
         let topics = collections.keys().chain(own_votes.keys());
         let mut views = topics.map(|(view, _)| view).chain(proposals.keys());
-        assert!(views.all(|view| view.abs_diff(current) <= 2 * TERM_VIEWS));
+        assert!(views.all(|view| view.abs_diff(current) <= 8));
         assert_eq!(network.replica.progress().view, current);
     }
 }

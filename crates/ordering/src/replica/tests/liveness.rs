@@ -1,22 +1,23 @@
 //! Liars that do not lead must not be able to waste the term of an honest leader.
 
-use super::network::{ME, Network, sent};
+use super::network::{ME, Network, PEERS, sent};
 use crate::{
-    Ballot, Batch, Credence, Message, Progress, TERM_VIEWS, Ticket,
+    Ballot, Batch, Credence, Delays, Message, Progress, TERM_VIEWS, Ticket,
     fixtures::{certify, secret, vote},
 };
 use lattice_protocol::{Certificate, Digest, Header, Signers, ValidatorId, VoteKind};
+use std::time::Duration;
 
 #[test]
 fn a_proposal_that_came_before_a_better_ticket_is_not_judged() {
     let mut network = Network::joined(<_>::default());
-    let [best, liar, _] = network.tickets(5);
-    let proposal = network.proposal(liar, 5, None, 1);
+    let [best, liar, _] = network.tickets(3);
+    let proposal = network.proposal(liar, 3, None, 1);
     network.receive(liar.holder, Message::Proposal { proposal, relay_to: Vec::new() });
     network.receive(best.holder, Message::Ticket(best));
     network.certify(Ballot::nullify(1));
-    assert_eq!((network.replica.undecided_proposal(), network.replica.next_proposal()), (None, 5));
-    let ballot = network.propose(5, None, 2);
+    assert_eq!((network.replica.undecided_proposal(), network.replica.next_proposal()), (None, 3));
+    let ballot = network.propose(3, None, 2);
     assert_eq!(network.votes(), [ballot]);
 }
 
@@ -29,7 +30,7 @@ fn a_leader_after_a_failed_term_builds_on_a_lock_that_was_hidden_from_it() {
     let (hidden, locked) = (certify(&network.committee, 3, ballot), 2);
 
     // A liar has shown the locked peer the notarization, and shows us only the end of the term.
-    let ended = Message::Certified(certify(&network.committee, 3, Ballot::nullify(1)));
+    let ended = Message::Certified(certify(&network.committee, 3, Ballot::nullify(4)));
     let (mut on_their_way, mut may_lock_again) = (sent(network.receive(1, ended.clone())), true);
     for _ in 0..10 {
         if network.replica.view_to_propose(network.now).is_some() {
@@ -73,8 +74,45 @@ fn a_leader_after_a_due_resignation_asks_no_one_and_waits_for_nothing() {
         }
         let ended = Message::Certified(certify(&network.committee, 3, Ballot::nullify(1)));
         assert_eq!(sent(network.receive(1, ended)).is_empty(), was_due);
-        assert_eq!(network.replica.view_to_propose(network.now), was_due.then_some(5));
+        assert_eq!(network.replica.view_to_propose(network.now), was_due.then_some(3));
     }
+}
+
+#[test]
+fn on_wide_links_the_last_vote_of_a_term_goes_to_the_next_leader_too() {
+    for (round_trip_ms, view, is_copied) in [(100, 6, true), (100, 5, false), (1, 6, false)] {
+        let mut network = Network::joined(<_>::default());
+        let round_trip = Duration::from_millis(round_trip_ms);
+        network.replica.set_delays(Delays { round_trip, ..<_>::default() });
+        let leader = network.tickets(5)[0].holder;
+        let next = network.tickets(7).into_iter().find(|it| it.holder != leader).unwrap();
+        network.certify(Ballot::nullify(4));
+        network.receive(next.holder, Message::Ticket(next));
+        let first = network.propose(5, None, 1);
+        if view == 6 {
+            let parent = network.certify(first);
+            network.propose(6, Some(&parent), 2);
+        }
+        network.replica.notarize();
+        let to = Vec::from_iter(sent(network.replica.take_actions()).into_iter().map(|it| it.0));
+        assert_eq!(to, [leader, next.holder][..1 + usize::from(is_copied)]);
+    }
+}
+
+#[test]
+fn the_next_leader_opens_its_term_with_those_votes_and_leaves_the_telling_to_their_proposer() {
+    let mut network = Network::joined(<_>::default());
+    network.replica.set_fit_to_lead(true);
+    (0..20).for_each(|_| _ = network.step());
+    let first = network.certify(*network.proposal(network.tickets(1)[0], 1, None, 1).ballot());
+    let last = *network.proposal(network.tickets(2)[0], 2, Some(&first), 2).ballot();
+    for peer in PEERS {
+        assert_eq!(network.replica.view_to_propose(network.now).filter(|&it| it > 2), None);
+        let vote = Message::Vote(vote(&network.committee, peer, last));
+        assert_eq!(sent(network.receive(peer, vote)), []);
+    }
+    assert_eq!(network.replica.view_to_propose(network.now), Some(3));
+    assert_eq!(network.replica.notarization().map(|it| it.ballot), Some(last));
 }
 
 #[test]
@@ -92,7 +130,7 @@ fn no_lock_is_taken_once_the_term_has_failed_whichever_its_last_view() {
 fn only_its_proposer_can_collect_a_notarize_vote() {
     let mut network = Network::joined(<_>::default());
     let [leader, liar, _] = network.tickets(5).map(|ticket| ticket.holder);
-    network.certify(Ballot::nullify(1));
+    network.certify(Ballot::nullify(4));
     let ballot = network.propose(5, None, 1);
     assert_eq!(network.votes(), [ballot]);
     for (peer, gets_it) in [(liar, false), (leader, true)] {

@@ -25,7 +25,7 @@ fn parcels(proposal: &Proposal) -> Vec<Parcel> {
 /// A node that has joined, the first view's proposal, and a peer that does not lead.
 fn first_view() -> (Network, Box<Proposal>, ValidatorId) {
     let mut network = Network::joined(<_>::default());
-    network.certify(Ballot::nullify(1));
+    network.certify(Ballot::nullify(4));
     let [best, other, _] = network.tickets(VIEW);
     let proposal = network.proposal(best, VIEW, None, 1);
     (network, proposal, other.holder)
@@ -208,7 +208,7 @@ fn a_leader_cannot_make_a_node_pass_pieces_on_without_end_or_keep_them_for_far_v
         let parcel = Parcel { cut: Cut { view, ..parcel.cut }, ..parcel.clone() };
         deliver(&mut network, proposal.leader(), &[parcel]);
     }
-    assert_eq!(network.replica.assemblies.len(), 6);
+    assert_eq!(network.replica.assemblies.len(), 4);
 }
 
 #[test]

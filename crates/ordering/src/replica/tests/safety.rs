@@ -7,7 +7,7 @@ use lattice_protocol::Certificate;
 /// A node that has notarized view 5, and the certificate.
 fn notarized() -> (Network, CertifiedBallot) {
     let mut network = Network::joined(<_>::default());
-    network.certify(Ballot::nullify(1));
+    network.certify(Ballot::nullify(4));
     let ballot = network.propose(5, None, 1);
     assert_eq!(network.votes(), [ballot]);
     let certified = network.certify(ballot);
@@ -21,10 +21,10 @@ fn a_locked_node_votes_only_on_top_of_its_lock_even_with_an_empty_folder() {
     let wiped = Network::joined(network.saved.clone());
     for mut network in [network, wiped] {
         assert_eq!(network.replica.progress().notarized, 5);
-        network.certify(Ballot::nullify(5));
+        network.certify(Ballot::nullify(8));
         network.propose(9, None, 2);
         assert_eq!(network.votes(), []);
-        network.certify(Ballot::nullify(9));
+        network.certify(Ballot::nullify(12));
         let ballot = network.propose(13, Some(&lock), 3);
         assert_eq!(network.votes(), [ballot]);
     }
@@ -44,7 +44,7 @@ fn a_node_with_an_empty_folder_never_votes_twice_in_a_view() {
 fn a_batch_that_a_later_vote_passed_over_is_not_finalized() {
     let mut network = Network::joined(<_>::default());
     let passed_over = network.proposal(network.tickets(4)[0], 4, None, 1);
-    network.certify(Ballot::nullify(1));
+    network.certify(Ballot::nullify(4));
     let rival = network.propose(5, None, 2);
     assert_eq!(network.votes(), [rival]);
     network.certify(*passed_over.ballot());
@@ -85,10 +85,10 @@ fn a_node_without_its_record_takes_its_view_and_lock_from_the_answers() {
     }
     network.propose(6, Some(&lock), 2);
     assert_eq!((network.replica.joined(), network.votes()), (Some(6), vec![]));
-    network.certify(Ballot::nullify(6));
+    network.certify(Ballot::nullify(8));
     network.propose(9, None, 3);
     assert_eq!(network.votes(), []);
-    network.certify(Ballot::nullify(9));
+    network.certify(Ballot::nullify(12));
     let ballot = network.propose(13, Some(&lock), 4);
     assert_eq!(network.votes(), [ballot]);
 }

@@ -64,6 +64,18 @@ fn timeouts_stretch_for_late_leaders_and_stay_so_only_while_views_are_slow() {
 }
 
 #[test]
+fn a_leader_that_stalls_has_four_usual_views_though_a_third_of_the_views_were_drawn_out() {
+    for (usual_ms, term_ms) in [(250, 1600), (500, 2000), (1400, 2500)] {
+        let mut timeouts = Timeouts::new(Instant::now());
+        for view_ms in [usual_ms, usual_ms, 2400].repeat(11) {
+            timeouts.view_was_notarized(timeouts.view_began() + Duration::from_millis(view_ms));
+        }
+        timeouts.begin_term(timeouts.view_began());
+        assert_eq!(fail(&mut timeouts, 1, true).as_millis(), term_ms);
+    }
+}
+
+#[test]
 fn hours_without_a_leader_leave_a_wait_of_seconds() {
     let mut timeouts = Timeouts::new(Instant::now());
     fail(&mut timeouts, 700, false);

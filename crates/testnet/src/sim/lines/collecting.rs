@@ -109,7 +109,7 @@ impl Collection {
     /// When the votes that are under way make a certificate, if they do.
     pub fn quorum_us(&self, wires: &Wires) -> Option<u64> {
         let mut heard_us = Vec::from_iter(self.heard_us.iter().flatten().copied());
-        Some(nth_soonest(&mut heard_us, (2 * wires.seated().len()).div_ceil(3))? + CERTIFICATE_US)
+        Some(nth_soonest(&mut heard_us, wires.quorum())? + CERTIFICATE_US)
     }
 
     fn is_flowing(&self, wires: &Wires, now_us: u64) -> bool {

@@ -6,7 +6,7 @@ use lattice_ordering::{Delays, TERM_VIEWS, Timeouts};
 use std::time::Duration;
 use tokio::time::Instant;
 
-pub(super) struct Patience {
+pub(in crate::sim) struct Patience {
     timeouts: Timeouts,
     /// Virtual time zero. Only differences from it matter.
     origin: Instant,
@@ -38,8 +38,8 @@ impl Patience {
         micros(self.timeouts.lag() / 2)
     }
 
-    pub fn longest_term_us(&self) -> u64 {
-        micros(self.timeouts.longest_term())
+    pub fn term_us(&self) -> u64 {
+        micros(self.timeouts.term())
     }
 
     pub fn begin_term(&mut self, at_us: u64) {

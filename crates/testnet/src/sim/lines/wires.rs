@@ -101,6 +101,10 @@ impl Wires {
         self.delay_us(from, to) + self.delay_us(to, from)
     }
 
+    pub fn quorum(&self) -> usize {
+        (2 * self.seated().len()).div_ceil(3)
+    }
+
     /// The median over its peers, by which it sets its timers.
     pub fn usual_round_trip_us(&self, from: ValidatorId) -> u64 {
         let peers = self.everyone().filter(|&peer| self.is_up(peer));
