@@ -36,3 +36,18 @@ depth gains a variant. That would be a handover which 0.6.0 cannot read.
 | 0.7.0 | None | They go on, which shows that nothing else gives the snapshots away |
 
 **What does not cross.** Marks travel on the link: see [files that are not believed alone](files-that-are-not-believed-alone.md).
+
+## A witness that is up first
+
+A tester (a model that wrote none of the code) restored a whole network of 0.6.0 beside a follower of 0.7.0, and 34 served verdicts were replaced. The follower was up
+first, as followers usually are. Its one upstream took the proof while it started, called itself outdated, and never linked with a peer. A node that has joined passes
+such a proof on.
+
+| Option | Outcome |
+|---|---|
+| Show the last proof of protocol 6 first | The usual snapshot is taken at the stop for the upgrade, and has that already |
+| The follower writes letters to every validator ([patch](a-followers-letters.patch)) | It stopped the tester's network. But it takes 80 lines, and the UDP port may be closed to followers |
+| **The follower waits until that upstream has joined** | Taken. The story `new-follower` of `lab.witnesses` runs it |
+
+A validator's letters cannot wait like that, since a call does not say whether its sender has joined. It stops every node of 0.6.0 that it reaches, and so must reach over
+a third of them if they are still starting. From 0.7.0 on, a switch is a handover, which any node passes on.

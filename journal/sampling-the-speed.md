@@ -90,10 +90,10 @@ also make up for nothing, as they do in flicker, since a sample that falls due d
 | A sample that is 1.25 times slower than that is taken again until two agree, but only one in six, and none in flicker | With virtual stalls, the least of 200 blocks of 0.15 s reads over 0.96 of the truth, against 0.44 |
 
 One retake was not enough: a stall that covers only part of the second window passed for a speed, and a block read 0.81. Unlimited retakes would drop the slow spells of a
-real flicker. With the limit, the table of 5,000 flickering profiles stays on the right side of both limits, though a block of 0.8 s now reads up to 1.65 of the truth or
-more, against 1.39.
+real flicker. With the limit, the table of 5,000 flickering profiles stays on the right side of both limits, though a block of 0.8 s read up to 1.65 of the truth, against 1.39,
+and one of 4 s at least 0.85, against 0.81. That table was taken with the first kind of retake.
 
 On four real nodes with the old and the new program side by side, 590 blocks each had 16 passes for the ratio before and none after. The largest logged ratio fell from 4.2 to 1.7.
-On that host `misreading` cannot show the worst block, since its own truth meets the same stalls: `chain` read at least 0.70 to 0.91 before, and 0.94 after.
+On that host `misreading` cannot show the worst block, since its own truth meets the same stalls: `chain` read at least 0.70 to 0.91 in three runs before, and 0.89 to 0.95 after. The block that wipes the caches read at least 0.31 to 0.74, and then 0.78 to 0.88.
 
 A stall inside a block's own calls still counts as its time. So a reading errs long, which is one machine's vote.

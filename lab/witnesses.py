@@ -21,6 +21,7 @@ from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, Nodes, eventually
 
 RESTORED, WITNESS = range(3), 3
 ALL = range(4)
+FOLLOWER = 4
 # Longer than a start and its hold.
 WATCHED_S = 45
 FORGERS = 2000
@@ -31,6 +32,7 @@ class Network(Nodes):
 
     def __init__(self, new: str, old: str, folder: Path) -> None:
         self.new, self.old = new, old
+        self.restored = RESTORED
         for validator in ALL:
             (folder / f"home{validator}").mkdir()
         super().__init__(old, folder, len(ALL), shards=1)
@@ -44,6 +46,9 @@ class Network(Nodes):
         return f"--key v{validator}.key {files} --api {self.address(validator)}"
 
     def node_command(self, validator: int) -> list[str]:
+        if validator == FOLLOWER:
+            flags = f"--data follower --upstream {self.address(0)} --api {self.address(FOLLOWER)}"
+            return [self.lattice, "follow", *flags.split()]
         is_first = not (self.folder / f"log{validator}").stat().st_size
         return [*super().node_command(validator), *["--first-start"] * is_first]
 
@@ -57,20 +62,23 @@ class Network(Nodes):
         self.run(f"submit --key shard0.key --slot {slot} --units 9 --node {self.address(0)}")
         return self.get(WITNESS, f"/v1/verdicts/0/{slot}")
 
-    def serve_a_verdict_and_go_back(self, program: str) -> Json:
+    def serve_a_verdict_and_go_back(self, program: str, has_follower: bool = False) -> Json:
         """Copies go on under `program`, and then the originals come back as they were."""
         self.start_with(self.old, ALL)
         self.decide(1)
         self.close()
-        for validator in RESTORED:
+        for validator in self.restored:
             home, snapshot = f"home{validator}", f"snapshot{validator}"
             (self.folder / home).rename(self.folder / snapshot)
             subprocess.run(["cp", "-a", snapshot, home], cwd=self.folder, check=True)
             self.run(f"trust {self.flags(validator)}")
         self.start_with(program, ALL)
         served = self.decide(2)
+        if has_follower:
+            self.start(FOLLOWER)
+            self.get(FOLLOWER, "/v1/verdicts/0/2")
         self.close()
-        for validator in RESTORED:
+        for validator in self.restored:
             shutil.rmtree(self.folder / f"home{validator}")
             (self.folder / f"snapshot{validator}").rename(self.folder / f"home{validator}")
         return served
@@ -85,10 +93,10 @@ class Network(Nodes):
     def demand_that_they_stop(self) -> None:
         deadline = time.monotonic() + WATCHED_S
         while time.monotonic() < deadline:
-            if any(self.ask(validator, "/health") for validator in RESTORED):
+            if any(self.ask(validator, "/health") for validator in self.restored):
                 raise BrokenError("they went on without a verdict that was served")
             time.sleep(0.5)
-        logs = [(self.folder / f"log{validator}").read_text() for validator in RESTORED]
+        logs = [(self.folder / f"log{validator}").read_text() for validator in self.restored]
         if sum("lacks a vote" in log for log in logs) < 2:
             raise BrokenError("they wait, but not because the witness has exposed them")
 
@@ -98,6 +106,18 @@ def late_witness(network: Network, quorum: str, witness: str) -> None:
     network.start_with(quorum, RESTORED)
     network.await_hold(18)
     network.start_with(witness, [WITNESS])
+    network.demand_that_they_stop()
+
+
+def early_follower(network: Network) -> None:
+    """All four go back. Its only upstream would stop at its proof before any peer has heard it."""
+    network.restored = ALL
+    network.serve_a_verdict_and_go_back(network.new, has_follower=True)
+    network.start_with(network.new, [FOLLOWER])
+    network.start_with(network.old, [0])
+    network.get(0, "/v1/status")
+    time.sleep(5)
+    network.start_with(network.old, [1, 2, 3])
     network.demand_that_they_stop()
 
 
@@ -164,6 +184,7 @@ def flood(network: Network) -> None:
 STORIES: dict[str, Callable[[Network], None]] = {
     "new-witness": lambda it: late_witness(it, quorum=it.old, witness=it.new),
     "old-witness": lambda it: late_witness(it, quorum=it.new, witness=it.old),
+    "new-follower": early_follower,
     "no-witness": no_witness,
     "flood": flood,
 }

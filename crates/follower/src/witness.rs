@@ -18,7 +18,7 @@ use lattice_api::{
     limits::TESTIMONY_BYTES,
     wire::{ErrorBody, Status},
 };
-use lattice_node::{Continuation, PastCommittees};
+use lattice_node::{Continuation, PastCommittees, Wait};
 use lattice_protocol::{Anchor, Committee, Finality, Handover, Header};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc};
@@ -145,6 +145,17 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
     Ok(())
 }
 
+/// A validator of 0.6.0 stops at a later release's proof. It passes that on only if it has joined, and the
+/// rest of a quorum that has gone back to snapshots with it must hear of it too.
+fn would_keep_it_to_itself(status: &Status, proof: &Finality) -> bool {
+    let is_joining = matches!(status.wait, Some(Wait::Quorum { .. } | Wait::Intact { .. }));
+    let has_joined = status.ready || (status.wait.is_some() && !is_joining);
+    status.version.starts_with("0.6.")
+        && proof.header.version > 6
+        && !status.is_follower()
+        && !has_joined
+}
+
 /// As far as the `anchor`, if that has ended the upstream's history.
 async fn show_log(
     upstream: &Upstream,
@@ -153,7 +164,9 @@ async fn show_log(
     anchor: Option<&Anchor>,
 ) -> Result<(), Failure> {
     let reached = held.header().height.max(heard.header().height);
-    if status.height >= anchor.map_or(reached, |it| it.header.height) {
+    if status.height >= anchor.map_or(reached, |it| it.header.height)
+        || heard.newest(held).is_some_and(|it| would_keep_it_to_itself(status, &it))
+    {
         return Ok(());
     }
     let mut known = status.era;
