@@ -5,7 +5,7 @@ use crate::{
     lending, node, signing_record,
 };
 use anyhow::{anyhow, bail, ensure};
-use lattice_node::{Begun, Node, NodeError, check_history, has_begun_in, init_record};
+use lattice_node::{Begun, GivenUp, Node, NodeError, check_history, has_begun_in, init_record};
 use lattice_store::{Archive, FolderDisk, Known, NO_SEAT, Owner, label_folder};
 use std::{
     io::{self, Write},
@@ -57,7 +57,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
-    let lost = Node::verdicts_given_up(&genesis, folder.clone())?;
+    // Whatever keeps it from being opened is reported below.
+    let record = path.exists().then(|| signing_record::open_for_command(&config, &path).ok());
+    let record = record.flatten().map(|it| Arc::new(it) as _);
+    let lost = Node::verdicts_given_up(&genesis, folder.clone(), record)?;
     // Only now can a reset still come first: after one, a record that has begun is in doubt.
     let is_past_the_anchor = match check_history(&genesis, folder.clone()) {
         Err(NodeError::OffAnchor) => bail!(
@@ -65,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
              continues. To set it aside, run `lattice reset` with `--forget-history`, and then \
              this command again"
         ),
-        Err(NodeError::BeyondAnchor { .. }) if lost > 0 => true,
+        Err(NodeError::BeyondAnchor { .. }) if lost != GivenUp::default() => true,
         checked => checked.map(|()| false)?,
     };
     ensure!(is_past_the_anchor || !has_begun_in(folder.clone(), &genesis)?, refusal(Begun::Stored));

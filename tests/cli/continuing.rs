@@ -422,3 +422,30 @@ async fn a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() 
     assert!(!has_forked(&homes.client(0)).await.unwrap(), "it takes the new history for a fork");
     homes.serve(3).await;
 }
+
+/// Its verdicts had yet to reach the archive, so nothing can count them.
+#[tokio::test]
+async fn a_node_whose_journal_is_lost_passes_no_anchor_unasked() {
+    let mut homes = Homes::started();
+    homes.decide(1).await;
+    homes.kill(0);
+    homes.folder.run(&format!("submit --key p.key --slot 2 --node {}", homes.address(1)), 0);
+    for node in 1..4 {
+        homes.until(node, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
+    }
+    (1..4).for_each(|node| homes.kill(node));
+    homes
+        .folder
+        .run("genesis --continue genesis.json --data 0/data --accept-loss --out next.json", 0);
+    homes.shell("mv next.json genesis.json; rm [123]/data/journal-? 2/data/last-final");
+    let on = |node, command| format!("{command} {}", homes.flags(node));
+    for command in ["init", "reset --forget-history", "init --give-up 0"] {
+        (1..3).for_each(|node| homes.folder.says(&on(node, command), 2, "`--give-up unknown`"));
+    }
+    homes.folder.run(&on(3, "reset --forget-history --give-up unknown"), 0);
+    homes.folder.says(&on(3, "init"), 2, "`--give-up unknown`");
+    (1..4).for_each(|node| _ = homes.folder.run(&on(node, "init --give-up unknown"), 0));
+    homes.folder.run(&on(0, "init"), 0);
+    start(&mut homes, 0..4).await;
+    homes.serve(1).await;
+}

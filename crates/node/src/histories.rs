@@ -7,6 +7,7 @@ mod anchoring;
 mod giving_up;
 
 pub use anchoring::anchor_in;
+pub use giving_up::GivenUp;
 
 use crate::{NodeError, record::Record};
 use lattice_ordering::{Ballot, CertifiedBallot};

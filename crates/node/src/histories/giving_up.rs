@@ -3,32 +3,68 @@
 //! A quorum has the notarization of every served verdict on disk, and the rest are too few to begin a
 //! history. So if each operator must name this number, no continuation loses a verdict unawares.
 
-use super::Batches;
-use crate::{Node, NodeError, record::Record};
+use super::{Batches, read_note};
+use crate::{Node, NodeError, record::Record, storage::record_in};
 use lattice_ordering::CertifiedBallot;
 use lattice_protocol::{Anchor, Committee, Digest};
-use lattice_store::{Archive, Disk, Journaled};
+use lattice_store::{
+    Archive, Disk, Journaled, NO_SEAT, Note, SigningDisk, SigningStore, StoreError,
+};
 use std::sync::Arc;
 
+/// Verdicts that may have been served, and that the genesis file does not keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GivenUp {
+    pub verdicts: u64,
+    /// The node was further than its folder still reaches, as after damage to its journal.
+    pub may_be_more: bool,
+}
+
 impl Node {
-    /// Those that may have been served, and that the genesis file does not keep. It writes nothing.
-    pub fn verdicts_given_up(genesis: &Committee, folder: Arc<dyn Disk>) -> Result<u64, NodeError> {
-        count(genesis, folder, 0)
+    /// It writes nothing.
+    pub fn verdicts_given_up(
+        genesis: &Committee,
+        folder: Arc<dyn Disk>,
+        record: Option<Arc<dyn SigningDisk>>,
+    ) -> Result<GivenUp, NodeError> {
+        let reached = last_served(genesis, &folder).or_else(|| lock_in(record?));
+        count(genesis, folder, reached, 0)
     }
 
     /// The same for the folders inside it, in which a reset may have hidden them. Only the last
-    /// anchor counts, since the earlier ones have been passed, and a damaged folder shows nothing.
-    pub fn verdicts_given_up_aside(genesis: &Committee, folder: &dyn Disk) -> u64 {
+    /// anchor counts, since the earlier ones have been passed, and an unreadable folder shows nothing.
+    pub fn verdicts_given_up_aside(genesis: &Committee, folder: &dyn Disk) -> GivenUp {
         let last = genesis.genesis().anchors.len().saturating_sub(1);
-        let counts = folder.set_aside().into_iter().flat_map(|it| count(genesis, it, last));
-        counts.max().unwrap_or(0)
+        let of = |it: Arc<dyn Disk>| count(genesis, it.clone(), last_served(genesis, &it), last);
+        folder.set_aside().into_iter().flat_map(of).max().unwrap_or_default()
     }
 }
 
-/// Zero for a folder that is only of histories before the `first`.
-fn count(genesis: &Committee, folder: Arc<dyn Disk>, first: usize) -> Result<u64, NodeError> {
+/// With the id of its history.
+type Certified = (Digest, CertifiedBallot);
+
+fn last_served(genesis: &Committee, folder: &Arc<dyn Disk>) -> Option<Certified> {
+    read_note(genesis, &Note::last_final(folder.clone()).read()?)
+}
+
+fn lock_in(record: Arc<dyn SigningDisk>) -> Option<Certified> {
+    let Err(StoreError::OtherSigner { network, validator }) =
+        SigningStore::open(record.clone(), &Digest::default(), NO_SEAT)
+    else {
+        return None;
+    };
+    Some((network, record_in(record, &network, validator)?.0.lock?))
+}
+
+/// None for a folder that is only of histories before the `first`. Its node has `reached` at least so far.
+fn count(
+    genesis: &Committee,
+    folder: Arc<dyn Disk>,
+    reached: Option<Certified>,
+    first: usize,
+) -> Result<GivenUp, NodeError> {
     let anchors = &genesis.genesis().anchors;
-    let Some(last) = anchors.len().checked_sub(1) else { return Ok(0) };
+    let Some(last) = anchors.len().checked_sub(1) else { return Ok(GivenUp::default()) };
     let journal = Journaled::read(&*folder, genesis.id())?.map(|it| it.records).unwrap_or_default();
     let (mut certified, mut records) = (Vec::new(), Vec::new());
     for bytes in journal {
@@ -39,23 +75,34 @@ fn count(genesis: &Committee, folder: Arc<dyn Disk>, first: usize) -> Result<u64
             other => records.push(other),
         }
     }
+    if certified.is_empty() {
+        certified.extend(reached.clone());
+    }
     // One that the file does not name was begun beside the last.
     let place = |history: &Digest| genesis.histories().iter().position(|it| it == history);
     let latest = certified.iter().map(|(history, _)| place(history).unwrap_or(last));
     let latest = latest.max().unwrap_or(last);
     if latest < first {
-        return Ok(0);
+        return Ok(GivenUp::default());
     }
     // A folder that has followed the file's own history has passed the anchor already.
-    let Some(anchor) = anchors.get(latest) else { return Ok(0) };
+    let Some(anchor) = anchors.get(latest) else { return Ok(GivenUp::default()) };
     let batches = Batches::of(&records);
-    let given_up = certified.iter().filter(|(history, CertifiedBallot { ballot, .. })| {
+    let is_given_up = |(history, CertifiedBallot { ballot, .. }): &&Certified| {
         ballot.kind.is_binding()
             && history != genesis.history_at(ballot.view)
             && place(history).is_none_or(|it| it == latest)
-    });
+    };
+    let given_up = certified.iter().filter(is_given_up);
     let journaled = given_up.map(|(_, it)| batches.verdicts_beyond(anchor, it.ballot.header));
-    Ok(journaled.fold(Archive::verdicts_after(folder, anchor.last_header()), u64::max))
+    let is_lost = |(_, it): &Certified| {
+        let header = it.ballot.header;
+        !batches.headers.contains_key(&header) && header != anchor.last_header().digest()
+    };
+    Ok(GivenUp {
+        verdicts: journaled.fold(Archive::verdicts_after(folder, anchor.last_header()), u64::max),
+        may_be_more: reached.iter().filter(is_given_up).any(is_lost),
+    })
 }
 
 impl Batches {

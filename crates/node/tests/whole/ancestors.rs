@@ -2,8 +2,8 @@
 
 use crate::cluster::{Cluster, pass};
 use lattice_node::{
-    Continuation, Message, Node, Tap, Testimony, Wait, anchor_in, begin_log, check_history,
-    find_seat_beside_clients,
+    Continuation, GivenUp, Message, Node, Tap, Testimony, Wait, anchor_in, begin_log,
+    check_history, find_seat_beside_clients,
 };
 use lattice_protocol::{Anchor, Change, Committee, Rules, Secret, ValidatorId, VoteKind};
 use lattice_store::{MemoryDisk, MemorySigningDisk};
@@ -295,9 +295,12 @@ async fn a_verdict_that_is_only_notarized_counts_as_given_up() {
     let mut genesis = cluster.committee.genesis().clone();
     genesis.anchors.extend(anchor_in(&cluster.committee, folder(&cluster), [0; 32]).unwrap());
     let continued = Committee::new(genesis).unwrap();
-    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap(), 0);
+    assert_eq!(
+        Node::verdicts_given_up(&continued, folder(&cluster), None).unwrap(),
+        GivenUp::default()
+    );
 
     cluster.produce(1).await;
     assert!(check_history(&continued, folder(&cluster)).is_ok(), "it has a later final height");
-    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap(), 1);
+    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster), None).unwrap().verdicts, 1);
 }
