@@ -18,6 +18,7 @@ STORIES = {
     "kills": (stories.kills, 7),
     "all-killed": (stories.all_killed, 4),
     "restored": (stories.restored, 4),
+    "newcomer": (stories.newcomer, 4),
     "own-chain": (stories.own_chain, 4),
 }
 

@@ -35,6 +35,7 @@ class Network(Nodes):
         self.piping: set[int] = set()
         """Those whose key comes through a pipe."""
         self.has_run = False
+        self.options: list[str] = []
         super().__init__(str(programs.installed), folder, count, SHARDS)
         self.everyone = range(count)
         self.quorum = formats.quorum({"validators": count})
@@ -45,7 +46,7 @@ class Network(Nodes):
 
     def node_command(self, validator: int) -> list[str]:
         command = [*super().node_command(validator), "--staged", f"staged{validator}"]
-        command += [] if self.has_run else ["--first-start"]
+        command += self.options if self.has_run else ["--first-start"]
         if validator not in self.piping:
             return command
         program, node, flag, key, *rest = command

@@ -1,6 +1,7 @@
 """Each story takes a network that is up, and returns its figures."""
 
 import itertools
+import json
 import shutil
 import subprocess
 import threading
@@ -220,6 +221,32 @@ def restored(network: Network, cleanup: ExitStack) -> Json:
             is_kept = without_proof(held) == verdict if status == 200 else status == 503
             demand(is_kept, f"validator {validator} denies a verdict, with {status}")
     return figures
+
+
+def newcomer(network: Network, cleanup: ExitStack) -> Json:
+    """It is elected after the switch, and has installed and staged what every validator has."""
+    network.options += ["--roster", "roster.json"]
+    for validator in network.everyone:
+        network.kill(validator)
+        network.start(validator)
+        network.await_health([validator])
+    clients, seat = load(network, cleanup), network.count
+    network.stage(network.everyone)
+    network.await_next(network.everyone)
+    network.run(f"keygen v{seat} --address {network.peer_address(seat)}")
+    for folder in f"home{seat}", f"staged{seat}":
+        (network.folder / folder).mkdir()
+    network.stage([seat])
+    network.newcomers.add(seat)
+    network.start(seat)
+    entries = [json.loads((network.folder / f"v{it}.pub").read_text()) for it in range(seat + 1)]
+    draft = network.folder / "roster.draft"
+    draft.write_text(json.dumps({"network": network.network.hex(), "validators": entries}))
+    draft.replace(network.folder / "roster.json")
+    network.await_next([seat])
+    network.await_health([seat])
+    clients.await_verdicts()
+    return clients.check([*network.everyone, seat])
 
 
 def own_chain(network: Network, _: ExitStack) -> Json:

@@ -7,7 +7,7 @@ use super::{
     trial::{self, Card, Trial},
 };
 use anyhow::{Context, bail, ensure};
-use lattice_node::Staging;
+use lattice_node::{Outdated, Staging};
 use lattice_protocol::{Digest, PROTOCOL_VERSION};
 use std::{
     collections::BTreeMap,
@@ -133,6 +133,16 @@ impl Staged {
         });
         let release = self.fit().into_values().next().map(|(_, trial)| trial.release);
         Staging { release, refusal: self.is_unreadable.clone().or(refused) }
+    }
+
+    /// For a newcomer that learns of a switch before it has a seat. Returns only if that fails.
+    pub fn follow(&mut self, cause: Outdated) -> anyhow::Result<Infallible> {
+        self.look();
+        match (self.programs().get(&cause.protocol), self.staging().refusal) {
+            (Some(program), _) => program.execute(None),
+            (None, Some(refusal)) => bail!("{cause} ({refusal})"),
+            (None, None) => bail!("{cause}"),
+        }
     }
 
     /// For a start of the installed program after a switch. Returns only if that fails.

@@ -26,6 +26,8 @@ pub enum NodeError {
          signing record, and start the node again"
     )]
     OffAnchor,
+    #[error("{0}")]
+    Outdated(crate::Outdated),
     #[error("the validator socket failed: {0}")]
     Socket(#[from] io::Error),
     #[error("the {0} stopped")]

@@ -1,7 +1,7 @@
 //! Which seat a node holds, and with which keys, when the genesis file no longer says.
 
 use crate::{
-    Node, NodeError,
+    Node, NodeError, Outdated,
     courier::{Courier, Testimony},
     histories::certificates_in,
     reception::{Candidate, Newcomer},
@@ -71,8 +71,8 @@ pub struct FoundSeat {
 
 /// Asks the validators for handovers until one gives `secret` a seat, and keeps them for
 /// [`crate::start`]. Meanwhile it serves those that it has, signs its arrival if a motion awaits it,
-/// and fetches the history if it is elected. It returns at once if the genesis or the stored handovers have the key. `seed` is random, and
-/// new at every start.
+/// and fetches the history if it is elected. It returns at once if the genesis or the stored handovers have the
+/// key, and fails if the network switches its release first. `seed` is random, and new at every start.
 pub async fn find_seat(
     genesis: &Arc<Committee>,
     secret: &Secret,
@@ -118,7 +118,15 @@ pub async fn find_seat_beside_clients(
             courier.hear(testimony);
         }
         let now = Instant::now();
-        if let Some(known) = courier.settled(now)?
+        // No later release welcomes this one, and its batches cannot be executed here.
+        let outdated = courier.succession().last().and_then(Outdated::by_handover);
+        let known = courier.settled(now)?;
+        if let Some(cause) = outdated.filter(|_| known.is_some_and(|it| it.seat_of(&key).is_none()))
+        {
+            candidate.map_or(Ok(()), Candidate::finish)?;
+            return Err(NodeError::Outdated(cause));
+        }
+        if let Some(known) = known
             && let Some(me) = known.seat_of(&key)
         {
             candidate.map_or(Ok(()), Candidate::finish)?;
@@ -147,8 +155,8 @@ pub async fn find_seat_beside_clients(
             newcomer.call_next(&courier, socket);
             candidate.tick(newcomer.elected_to(), &courier, now, socket)?;
         }
-        let due =
-            candidate.advance(&courier, now, socket)?.map_or(next_call, |it| it.min(next_call));
+        let due = if outdated.is_none() { candidate.advance(&courier, now, socket)? } else { None };
+        let due = due.map_or(next_call, |it| it.min(next_call));
         let mut datagrams = Vec::new();
         let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
         let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
