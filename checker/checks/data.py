@@ -17,7 +17,8 @@ class Supply(NamedTuple):
 
     start: float
     end: float
-    holders: int
+    witnesses: int
+    """Those who could get its data, and do not lie for it."""
     lacking: int
     is_short: bool
     """Those who could get its data were no quorum."""
@@ -27,6 +28,7 @@ def supplies(history: History, block: Json, end: float) -> list[Supply]:
     """From its submission until `end`. Empty if the scenario keeps its data from no one."""
     spoiler = block.get("spoiled_by")
     fed = None if spoiler is None else history.faults[spoiler].holders
+    liars = frozenset() if spoiler is None else history.faults[spoiler].members
     faults, start = history.faults + history.declared, block["submitted_s"]
     if fed is None and all(fault.kind != "no-data" for fault in faults):
         return []
@@ -40,7 +42,7 @@ def supplies(history: History, block: Json, end: float) -> list[Supply]:
         holders = (up if fed is None else up & fed) - scenario.members(active, ("no-data",))
         if scenario.is_quorum(up, seats):
             is_short = not scenario.is_quorum(holders, seats)
-            found.append(Supply(since, until, len(holders), len(up - holders), is_short))
+            found.append(Supply(since, until, len(holders - liars), len(up - holders), is_short))
     return found
 
 
@@ -65,11 +67,11 @@ def check(history: History, findings: Findings) -> None:
             continue
         found = supplies(history, blocks[place], history.first_seen[place].source.received)
         lacking = max((supply.lacking for supply in found), default=0)
-        holders = max((supply.holders for supply in found), default=0)
+        witnesses = max((supply.witnesses for supply in found), default=0)
         fewest = min(LEAST_MARGIN, history.eras.rules_of(verdict)["validators"] // 3 + 1)
         reason = verdict.get("reason")
         is_unrun = reason in ("unavailable", "unchecked") or (
-            reason == "refused" and holders < fewest
+            reason == "refused" and witnesses < fewest
         )
         findings.expect(
             "needs-data",

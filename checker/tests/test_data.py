@@ -20,8 +20,9 @@ def add_event(sample: Sample, kind: Json, span: tuple[int, int], **groups: list[
     return len(events) - 1
 
 
-def withhold(sample: Sample, holders: list[int]) -> int:
-    return add_event(sample, {"invalid-blocks": {"per_minute": 1}}, (0, 10), data_for=holders)
+def withhold(sample: Sample, holders: list[int], **groups: list[int]) -> int:
+    kind = {"invalid-blocks": {"per_minute": 1}}
+    return add_event(sample, kind, (0, 10), data_for=holders, **groups)
 
 
 def broken(sample: Sample) -> list[str]:
@@ -57,17 +58,22 @@ class Lateness(unittest.TestCase):
 
 
 class Verdicts(unittest.TestCase):
-    def is_flagged(self, slot: int, reason: str, holders: list[int]) -> bool:
+    def is_flagged(self, slot: int, reason: str, holders: list[int], **groups: list[int]) -> bool:
         final = verdicts()
         final[slot] |= {"decision": "reject", "reason": reason, "penalties": []}
         sample = Sample(final)
-        sample.blocks = [UNDECIDED | {"slot": slot, "spoiled_by": withhold(sample, holders)}]
+        sample.blocks = [
+            UNDECIDED | {"slot": slot, "spoiled_by": withhold(sample, holders, **groups)}
+        ]
         return "needs-data" in broken(sample)
 
     def test_no_block_is_rejected_for_lack_of_data(self) -> None:
         for reason in ("unavailable", "unchecked", "refused"):
             self.assertTrue(self.is_flagged(0, reason, [0]), reason)
             self.assertFalse(self.is_flagged(0, reason, [0, 1, 2, 3]), reason)
+
+    def test_the_liars_who_have_it_refuse_nothing(self) -> None:
+        self.assertTrue(self.is_flagged(0, "refused", [0], group=[1]))
 
     def test_but_those_who_have_it_may_refuse_it_and_an_open_dispute_may_run_out(self) -> None:
         self.assertFalse(self.is_flagged(0, "refused", [0, 1]))

@@ -19,6 +19,8 @@ struct Supply {
     /// Of those validators, how many could get its data and how many could not.
     holders: usize,
     lacking: usize,
+    /// The holders who do not lie for it.
+    witnesses: usize,
     quorum: usize,
 }
 
@@ -42,7 +44,9 @@ fn supplies(records: &Records, record: &BlockRecord) -> Vec<Supply> {
         let up = Some(availability.quorum_at(time_s)).filter(|up| !up.is_empty())?;
         let (holders, quorum) =
             (up.iter().filter(has_data).count(), availability.seated_at(time_s).quorum());
-        Some(Supply { span, holders, lacking: up.len() - holders, quorum })
+        let is_liar = |id| plan.spoiler(block).is_some_and(|event| plan.is_member(event, id));
+        let witnesses = up.iter().filter(has_data).filter(|&&id| !is_liar(id)).count();
+        Some(Supply { span, holders, lacking: up.len() - holders, witnesses, quorum })
     };
     availability.steady_spans(records.measurements.end_s).into_iter().filter_map(supply).collect()
 }
@@ -71,10 +75,10 @@ pub fn judged_for_lack(records: &Records) -> Vec<String> {
         let verdict = verdict.filter(|it| it.decision == Decision::Reject)?;
         let supplies = supplies(records, record);
         let lacking = supplies.iter().map(|it| it.lacking).max().filter(|&count| count > 0)?;
-        let holders = supplies.iter().map(|it| it.holders).max()?;
+        let witnesses = supplies.iter().map(|it| it.witnesses).max()?;
         let is_for_lack = match verdict.reason? {
             Reason::Unavailable | Reason::Unchecked => true,
-            Reason::Refused => holders < LEAST_MARGIN.min(records.rules_of(verdict).faulty() + 1),
+            Reason::Refused => witnesses < LEAST_MARGIN.min(records.rules_of(verdict).faulty() + 1),
             Reason::Disputed => false,
         };
         let reason = word(&verdict.reason?);

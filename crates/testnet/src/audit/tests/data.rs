@@ -93,6 +93,15 @@ fn p5_fails_any_rejection_for_lack_of_data() {
     }
 }
 
+#[test]
+fn p5_fails_a_refusal_although_the_liars_who_have_the_data_are_over_a_third() {
+    let refuse = |records: &mut Records| {
+        records.plan.groups.insert("fed".into(), (0..QUORUM - 1).collect());
+        reject(records, is_withheld, Reason::Refused, 60.0);
+    };
+    assert_eq!(p5_breaches(refuse), 1);
+}
+
 /// The first breach of P5 in a run whose validators sign something else than their lanes find.
 fn with_planted(fault: impl Fn(&mut Entry)) -> String {
     let records = simulate_with(scarce(), Timing::default(), |_, entry| fault(entry), |_, _| {});
