@@ -22,10 +22,10 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use lattice_ordering::{Ballot, CertifiedBallot};
-use lattice_protocol::{Finality, Handover, Secret, ValidatorId, VoteKind, era_of};
+use lattice_protocol::{BlockRef, Finality, Handover, Secret, ValidatorId, VoteKind, era_of};
 use lattice_store::DataFile;
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Machines take turns of this length, so it is also the least delay of a datagram.
 const STEP: Millis = 5;
@@ -118,6 +118,8 @@ struct World<'a> {
     ambush: Ambush,
     /// When a seat's machine was last swapped.
     swapped_at: Millis,
+    /// Since when each withheld block has been open, and not waiting for its data.
+    unparked: BTreeMap<BlockRef, Millis>,
     history: History,
     /// The earlier ones, by their `Keys::branch`.
     given_up: Vec<History>,
@@ -186,6 +188,7 @@ impl<'a> World<'a> {
             operators: Operators::new(&keys, plan),
             ambush: Ambush::default(),
             swapped_at: 0,
+            unparked: BTreeMap::new(),
             history: History::new(&keys),
             given_up: Vec::new(),
             relapse: plan.relapse(),

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use lattice_ledger::OpenBlock;
 use lattice_node::Handle;
 use lattice_protocol::{Alarm, BlockRef, Reason, Role, Verdict};
+use std::collections::BTreeMap;
 
 /// How long a network that owes no verdicts is watched. One that wrongly goes on must outlast its hold.
 const WATCHED_FOR: Millis = 60_000;
@@ -21,7 +22,7 @@ impl World<'_> {
     /// from the start if `is_owed`, and otherwise once a quorum counts as up.
     pub(super) fn await_recovery(&mut self, is_owed: bool) -> Result<bool> {
         let (start, mut debt) = (self.now, Debt::default());
-        while !self.has_recovered() {
+        while !self.has_recovered() || !self.note_unparked().is_empty() {
             let serves = |&&index: &&usize| {
                 self.machines[index].serving().is_some_and(|process| process.handle.is_ready())
             };
@@ -64,6 +65,21 @@ impl World<'_> {
         made.filter(|block| !self.history.decided.contains_key(block))
     }
 
+    /// A withheld block is owed no verdict. But within the minute it must get one, or wait visibly, or lapse.
+    fn note_unparked(&mut self) -> &BTreeMap<BlockRef, Millis> {
+        let serving = self.healed.iter().filter_map(|&index| self.machines[index].serving());
+        let newest =
+            serving.map(|it| it.handle.settled().ledger.clone()).max_by_key(|it| it.now_us());
+        let is_unparked = |block: &BlockRef| {
+            let open = newest.as_ref().and_then(|it| it.open_block(block.shard, block.slot));
+            open.is_some_and(|open| open.reference == *block && !open.waits_for_data())
+        };
+        let withheld = self.clients.made.iter().filter(|made| made.is_withheld).map(|it| it.block);
+        let since = |block| (block, self.unparked.get(&block).copied().unwrap_or(self.now));
+        self.unparked = withheld.filter(is_unparked).map(since).collect();
+        &self.unparked
+    }
+
     fn check_progress(&mut self, debt: &Debt) -> Result<()> {
         let waited = self.longest_wait(debt);
         self.summary.longest_wait_ms = waited.max(self.summary.longest_wait_ms);
@@ -86,6 +102,7 @@ impl World<'_> {
     /// Machines have as long to take part again as the newest block has, and a new operator's
     /// machine a minute to serve the verdicts.
     fn longest_wait(&mut self, debt: &Debt) -> Millis {
+        let unparked = self.note_unparked().values().map(|&since| debt.since(since)).max();
         let is_new = |index: usize| {
             let was_added = self.added.contains(&self.plan.hosts[index].validator);
             (self.machines[index].is_newcomer || was_added)
@@ -98,7 +115,7 @@ impl World<'_> {
             decided.map_or(!made.is_withheld, |decided| Some(decided.sequence) >= served)
         };
         let newest = self.clients.made.last().map_or(0, |made| made.at);
-        let mut longest = debt.since(newest.max(self.swapped_at));
+        let mut longest = debt.since(newest.max(self.swapped_at)).max(unparked.unwrap_or(0));
         for made in self.clients.made.iter().filter(is_awaited) {
             longest = longest.max(debt.since(made.at));
             if let Some(decided) = self.history.decided.get(&made.block) {
