@@ -57,10 +57,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let owner = seat.map(|validator| Owner { network: *genesis.id(), validator });
-    // Whatever keeps it from being opened is reported below.
-    let record = path.exists().then(|| signing_record::open_for_command(&config, &path).ok());
-    let record = record.flatten().map(|it| Arc::new(it) as _);
-    let lost = Node::verdicts_given_up(&genesis, folder.clone(), record)?;
+    let anchor = genesis.genesis().anchors.last();
+    let is_source = anchor.zip(ownership.validator).is_some_and(|(it, own)| it.is_made_from(own));
+    let mut lost = Node::verdicts_given_up(&genesis, folder.clone())?;
+    // `genesis --continue` has had its operator's word for that.
+    lost.may_be_more &= !is_source;
     // Only now can a reset still come first: after one, a record that has begun is in doubt.
     let is_past_the_anchor = match check_history(&genesis, folder.clone()) {
         Err(NodeError::OffAnchor) => bail!(
@@ -74,9 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ensure!(is_past_the_anchor || !has_begun_in(folder.clone(), &genesis)?, refusal(Begun::Stored));
     args.give_up.confirm(lost.max(Node::verdicts_given_up_aside(&genesis, &*folder)))?;
     // Its journal has lost these, and the node would take the new history's for a fork.
-    let anchor = genesis.genesis().anchors.last();
     let passed = anchor.filter(|it| Archive::verdicts_after(folder, it.last_header()) > 0);
-    let is_source = anchor.zip(ownership.validator).is_some_and(|(it, own)| it.is_made_from(own));
 
     lending::for_the_node((&config.data, &path), || {
         let held = Arc::new(FolderDisk::open(&config.data)?);

@@ -61,12 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (path, record) = signing_record::open_existing(&config, &genesis)?;
     let (latest, me) = recognise(&config, &genesis, &secrets, &path)?;
     let folder = Arc::new(FolderView::open(&config.data)?);
-    let record = Arc::new(record);
-    args.give_up.confirm(Node::verdicts_given_up(
-        &genesis,
-        folder.clone(),
-        Some(record.clone()),
-    )?)?;
+    args.give_up.confirm(Node::verdicts_given_up(&genesis, folder.clone())?)?;
     // This release's node refuses such a folder before it takes it, and the previous one would delete it.
     let is_given_up = genesis.genesis().anchors.last().is_some_and(Anchor::is_tagged)
         && matches!(
@@ -93,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         // The record goes last: without it, an interrupted reset would leave a node that may misvote.
         // It keeps the history that it names, so that `init` can still begin a later one.
         if !keeps_record {
-            lattice_node::reset(record.clone(), &history.unwrap_or(*genesis.history()), me)?;
+            lattice_node::reset(Arc::new(record), &history.unwrap_or(*genesis.history()), me)?;
         }
         Ok(aside)
     })?;

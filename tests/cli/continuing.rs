@@ -437,7 +437,7 @@ async fn a_node_whose_journal_is_lost_passes_no_anchor_unasked() {
     homes
         .folder
         .run("genesis --continue genesis.json --data 0/data --accept-loss --out next.json", 0);
-    homes.shell("mv next.json genesis.json; rm [123]/data/journal-? 2/data/last-final");
+    homes.shell("mv next.json genesis.json; rm [123]/data/journal-?");
     let on = |node, command| format!("{command} {}", homes.flags(node));
     for command in ["init", "reset --forget-history", "init --give-up 0"] {
         (1..3).for_each(|node| homes.folder.says(&on(node, command), 2, "`--give-up unknown`"));

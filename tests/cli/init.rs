@@ -98,7 +98,7 @@ async fn nodes_that_ran_a_sibling_history_are_reset_with_the_new_file() {
     homes.shell("rm 2/data/journal-? 2/data/verdicts 2/data/tree 2/data/index.redb");
     homes.folder.says(&reset(2, " --signing-record named2"), 2, "that it last ran with");
     homes.folder.run(&reset(2, " --signing-record named2 --genesis worse.json"), 0);
-    for (node, lost) in [1, 1, 0, 0].into_iter().enumerate() {
+    for (node, lost) in ["1", "1", "unknown", "0"].into_iter().enumerate() {
         homes.folder.run(&format!("init {} --give-up {lost}", homes.flags(node)), 0);
         homes.start(node);
     }

@@ -4,19 +4,17 @@
 //! history. So if each operator must name this number, no continuation loses a verdict unawares.
 
 use super::{Batches, read_note};
-use crate::{Node, NodeError, record::Record, storage::record_in};
+use crate::{Node, NodeError, record::Record};
 use lattice_ordering::CertifiedBallot;
 use lattice_protocol::{Anchor, Committee, Digest};
-use lattice_store::{
-    Archive, Disk, Journaled, NO_SEAT, Note, SigningDisk, SigningStore, StoreError,
-};
+use lattice_store::{Archive, Disk, Journaled, Note};
 use std::sync::Arc;
 
 /// Verdicts that may have been served, and that the genesis file does not keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct GivenUp {
     pub verdicts: u64,
-    /// The node was further than its folder still reaches, as after damage to its journal.
+    /// The node has served heights that its folder no longer has, as after damage to its journal.
     pub may_be_more: bool,
 }
 
@@ -25,44 +23,24 @@ impl Node {
     pub fn verdicts_given_up(
         genesis: &Committee,
         folder: Arc<dyn Disk>,
-        record: Option<Arc<dyn SigningDisk>>,
     ) -> Result<GivenUp, NodeError> {
-        let reached = last_served(genesis, &folder).or_else(|| lock_in(record?));
-        count(genesis, folder, reached, 0)
+        count(genesis, folder, 0)
     }
 
     /// The same for the folders inside it, in which a reset may have hidden them. Only the last
     /// anchor counts, since the earlier ones have been passed, and an unreadable folder shows nothing.
     pub fn verdicts_given_up_aside(genesis: &Committee, folder: &dyn Disk) -> GivenUp {
         let last = genesis.genesis().anchors.len().saturating_sub(1);
-        let of = |it: Arc<dyn Disk>| count(genesis, it.clone(), last_served(genesis, &it), last);
-        folder.set_aside().into_iter().flat_map(of).max().unwrap_or_default()
+        let counts = folder.set_aside().into_iter().flat_map(|it| count(genesis, it, last));
+        counts.max().unwrap_or_default()
     }
 }
 
 /// With the id of its history.
 type Certified = (Digest, CertifiedBallot);
 
-fn last_served(genesis: &Committee, folder: &Arc<dyn Disk>) -> Option<Certified> {
-    read_note(genesis, &Note::last_final(folder.clone()).read()?)
-}
-
-fn lock_in(record: Arc<dyn SigningDisk>) -> Option<Certified> {
-    let Err(StoreError::OtherSigner { network, validator }) =
-        SigningStore::open(record.clone(), &Digest::default(), NO_SEAT)
-    else {
-        return None;
-    };
-    Some((network, record_in(record, &network, validator)?.0.lock?))
-}
-
-/// None for a folder that is only of histories before the `first`. Its node has `reached` at least so far.
-fn count(
-    genesis: &Committee,
-    folder: Arc<dyn Disk>,
-    reached: Option<Certified>,
-    first: usize,
-) -> Result<GivenUp, NodeError> {
+/// None for a folder that is only of histories before the `first`.
+fn count(genesis: &Committee, folder: Arc<dyn Disk>, first: usize) -> Result<GivenUp, NodeError> {
     let anchors = &genesis.genesis().anchors;
     let Some(last) = anchors.len().checked_sub(1) else { return Ok(GivenUp::default()) };
     let journal = Journaled::read(&*folder, genesis.id())?.map(|it| it.records).unwrap_or_default();
@@ -75,8 +53,9 @@ fn count(
             other => records.push(other),
         }
     }
+    let served = Note::last_final(folder.clone()).read().and_then(|it| read_note(genesis, &it));
     if certified.is_empty() {
-        certified.extend(reached.clone());
+        certified.extend(served.clone());
     }
     // One that the file does not name was begun beside the last.
     let place = |history: &Digest| genesis.histories().iter().position(|it| it == history);
@@ -101,7 +80,7 @@ fn count(
     };
     Ok(GivenUp {
         verdicts: journaled.fold(Archive::verdicts_after(folder, anchor.last_header()), u64::max),
-        may_be_more: reached.iter().filter(is_given_up).any(is_lost),
+        may_be_more: served.iter().filter(is_given_up).any(is_lost),
     })
 }
 

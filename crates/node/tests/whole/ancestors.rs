@@ -295,12 +295,9 @@ async fn a_verdict_that_is_only_notarized_counts_as_given_up() {
     let mut genesis = cluster.committee.genesis().clone();
     genesis.anchors.extend(anchor_in(&cluster.committee, folder(&cluster), [0; 32]).unwrap());
     let continued = Committee::new(genesis).unwrap();
-    assert_eq!(
-        Node::verdicts_given_up(&continued, folder(&cluster), None).unwrap(),
-        GivenUp::default()
-    );
+    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap(), GivenUp::default());
 
     cluster.produce(1).await;
     assert!(check_history(&continued, folder(&cluster)).is_ok(), "it has a later final height");
-    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster), None).unwrap().verdicts, 1);
+    assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap().verdicts, 1);
 }
