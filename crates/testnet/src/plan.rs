@@ -163,6 +163,16 @@ impl Plan {
         self.spoiler(block).is_some_and(|event| event.group.is_none())
     }
 
+    /// How many may lie for each such block.
+    pub(crate) fn most_liars_for_a_block(&self) -> usize {
+        if !self.scenario.traffic.few_liars {
+            return usize::MAX;
+        }
+        let grouped: usize = self.scenario.groups.values().map(|it| usize::from(it.count)).sum();
+        let blocks = self.blocks.iter().filter(|block| self.finds_backers(block)).count();
+        (self.rules().faulty().saturating_sub(grouped) / blocks.max(1)).max(1)
+    }
+
     /// Whether `validator`, if it is drawn to back this block, vouches for it falsely.
     pub(crate) fn backs_falsely(&self, block: &PlannedBlock, validator: ValidatorId) -> bool {
         let event = self.spoiler(block);

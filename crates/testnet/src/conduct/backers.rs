@@ -111,7 +111,7 @@ fn gang(plan: &Plan, block: &PlannedBlock, ledger: &Ledger, open: &OpenBlock) ->
     let is_willing = |&id: &ValidatorId| will_vouch(id) && plan.backs_falsely(block, id);
     let willing = order.validators.iter().copied().filter(is_willing);
     let willing = match plan.finds_backers(block) {
-        true => within_budget(willing, ledger, open),
+        true => within_budget(willing.take(plan.most_liars_for_a_block()), ledger, open),
         false => willing.collect(),
     };
     let hinders = |event: &Event| matches!(event.kind, Kind::Lag { .. } | Kind::Partition { .. });
