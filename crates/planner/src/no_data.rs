@@ -16,14 +16,28 @@ const LEAST_WAIT_US: u64 = 3_000_000;
 /// A shard whose store seems to be down or swamped may still try a new block so often.
 const TRIAL_EVERY_US: u64 = 30_000_000;
 
-/// How many blocks a leader lets in for the sake of the shard's store. Those that wait for their data and were
-/// logged before `served_us` are taken to be lost, since the store has served a later one.
-pub(crate) fn room_at_the_store(ledger: &Ledger, shard: u16, served_us: u64) -> usize {
-    let newer = ledger.open_blocks_of(shard).filter(|open| open.logged_us > served_us);
-    if newer.clone().filter(|open| open.waits_for_data()).count() < OWN_PLACES {
-        return usize::MAX;
+/// What a leader lets in for the sake of a shard's store.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RoomAtTheStore {
+    Any,
+    /// Only the newest block. The older ones may be lost like those that wait, and would hold it up in turn.
+    Trial,
+    None,
+}
+
+impl RoomAtTheStore {
+    /// Blocks that wait for their data and were logged before `served_us` are taken to be lost, since the store
+    /// has served a later one.
+    pub fn of(ledger: &Ledger, shard: u16, served_us: u64) -> Self {
+        let mut newer = ledger.open_blocks_of(shard).filter(|open| open.logged_us > served_us);
+        if newer.clone().filter(|open| open.waits_for_data()).count() < OWN_PLACES {
+            Self::Any
+        } else if newer.all(|open| ledger.now_us() >= open.logged_us + TRIAL_EVERY_US) {
+            Self::Trial
+        } else {
+            Self::None
+        }
     }
-    newer.map(|open| open.logged_us + TRIAL_EVERY_US).all(|due_us| ledger.now_us() >= due_us).into()
 }
 
 /// Whether the validator's word explains why it has not answered. No honest one gives that for a young block,

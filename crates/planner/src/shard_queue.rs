@@ -55,6 +55,11 @@ impl<'a> ShardQueue<'a> {
         Self { settings, history, blocks, work_us }
     }
 
+    pub fn keep_only_the_newest(&mut self) {
+        let kept = self.most_at_risk().unwrap_or(self.blocks.len().saturating_sub(1));
+        self.blocks = self.blocks.drain(kept..).take(1).collect();
+    }
+
     /// The slot to log next. No block overtakes into a place that is kept.
     pub fn next(&mut self, is_place_kept: bool) -> Option<u32> {
         let place = self.most_at_risk().or_else(|| self.in_turn(is_place_kept))?;

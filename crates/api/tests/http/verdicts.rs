@@ -4,6 +4,26 @@ use crate::network::{Network, VALIDATORS, eventually, reading};
 use lattice_api::wire::{ErrorCode, Outcome, Phase, Receipt, VerdictSummary, WaitsFor};
 use lattice_protocol::{Decision, Finding};
 
+/// On a busy host the votes can take longer than a request waits, so it may take several blocks to show.
+#[tokio::test]
+async fn the_request_that_gets_a_block_logged_is_told_that_it_has_counted() {
+    let network = Network::ready().await;
+    for slot in 1..=20 {
+        let signed = network.block(0, slot, 1);
+        let (block, client) = (signed.message.reference(), network.client(0));
+        let vote = async {
+            let [_, checker] = network.back(block, 300).await;
+            network.count(checker, block, reading(Finding::Valid, 300)).await;
+        };
+        let (receipt, ()) = tokio::join!(client.submit_block(&signed), vote);
+        match receipt.unwrap().status {
+            Outcome::Pending => {}
+            status => return assert_eq!(status, Outcome::Counted),
+        }
+    }
+    panic!("no block is ever told that it has counted");
+}
+
 #[tokio::test]
 async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywhere() {
     let network = Network::ready().await;

@@ -2,7 +2,7 @@
 
 use lattice_testnet::{
     plan::Plan,
-    scenario::Scenario,
+    scenario::{BuiltIn, Scenario},
     sim::{Timing, simulate, simulate_against, since_start},
     summary::Summary,
 };
@@ -55,4 +55,27 @@ fn many_shards_without_data_make_no_other_late_among_four_validators() {
     let others = records.blocks.iter().filter(|block| block.shard >= 30);
     let wait_s = others.map(|block| block.final_s.unwrap() - block.submitted_s).fold(0.0, f64::max);
     assert!(wait_s <= 60.0, "other shards waited {wait_s} s");
+}
+
+fn summary_of(name: &str) -> Summary {
+    let plan = Plan::new(BuiltIn::find(name).unwrap().scenario());
+    Summary::of(&simulate(plan, Timing::default()))
+}
+
+#[test]
+fn the_backlog_of_a_store_that_was_dead_for_two_minutes_keeps_its_minute() {
+    let summary = summary_of("dead-store");
+    assert!(summary.promises_held, "{summary}");
+}
+
+#[test]
+fn false_claims_of_missing_data_park_nothing_and_delay_no_dispute() {
+    let summary = summary_of("false-no-data");
+    assert!(summary.promises_held, "{summary}");
+}
+
+#[test]
+fn withheld_blocks_wait_and_hold_up_no_others() {
+    let summary = summary_of("withheld-data");
+    assert!(summary.promises_held, "{summary}");
 }
