@@ -23,6 +23,9 @@ The highest levels in simulated runs of 20 to 30 minutes, where 32 flags and 48 
 
 For the last row, no one is flagged while over `f` lag. Easing by 1 in place of 2 took slow data to 16.
 
+**A false flag, found later** by `nor_do_shared_cores…` when a change of terms drew other leaders. With all on 0.4 of a core, the slowest machine reached 35 while the 21st of 60 was at 7 to 9, and the guard asked for 10.
+Both seeds that I tried had that, so the story had passed by luck. The guard now asks for 5.
+
 **Tests.** `a_steady_claim_to_be_faster_is_flagged_and…`, `most_of_a_third_that_steadily_claims…` and `nor_do_shared_cores_slow_data_or_distance`. The first replaces the expected failure, whose liar answered at the same moments as all others. That is the log of an honest quick machine, so no rule could have passed it.
 
 **Cost.** A few bytes for each validator. An honest machine that alone gets under half a core is flagged too, since it is as late as a liar. That costs it a warning, which asks whether its CPU is throttled, and its say in an unpinned reference. The flag takes 32 pairs of blocks, so a network whose blocks all have one length gives no sign.

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 const EASING: u8 = 2;
 const FLAGGING_LEVEL: u8 = 32;
 const HIGHEST_LEVEL: u8 = 48;
-/// Low enough for a cause that many share to show in most before it flags the first.
-const COMMON_LEVEL: u8 = 10;
+/// Low enough for a cause that many share to show in most before it flags the first. Quick machines
+/// hardly show it, so the slowest can be at 32 while a third has yet to pass 8.
+const COMMON_LEVEL: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Tempo {
