@@ -24,7 +24,7 @@ use crate::{
 };
 use collecting::{Certified, Collection};
 use cores::Cores;
-use costs::{CERTIFICATE_US, REQUEST_BYTES, SYNC_US, VOTE_BYTES};
+use costs::{CERTIFICATE_US, CHOOSING_US, PLANNING_US, REQUEST_BYTES, SYNC_US, VOTE_BYTES};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
     Shape, TERM_VIEWS,
@@ -63,6 +63,8 @@ pub(super) struct Lines {
     /// By validator: when it had applied the latest batch, and when it entered the next view.
     seen_us: Vec<u64>,
     opened_us: Vec<u64>,
+    /// By validator: when it had the plan for that batch.
+    planned_us: Vec<u64>,
     /// By validator: when it voted, if the latest view was notarized.
     cast_us: Vec<Option<u64>>,
     /// By validator: from when it has sent its entries to the present leader.
@@ -103,6 +105,7 @@ impl Lines {
             survey: Survey::default(),
             check_us: 0,
             seen_us: zeros.clone(),
+            planned_us: zeros.clone(),
             led_from_us: zeros.clone(),
             opened_us: zeros,
             cast_us: Vec::new(),
@@ -334,7 +337,8 @@ impl Network for Lines {
         let check_us = costs::batch_us(entries);
         let deadline_us =
             self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
-        let times_us = (now_us + check_us, deadline_us);
+        let [choose_us, plan_us] = [CHOOSING_US, PLANNING_US].map(|us| us * entries.len() as u64);
+        let times_us = (now_us + choose_us + check_us, deadline_us);
         let Some((notarized, seen_us)) = self.notarize((leader, spread), check_us, times_us) else {
             self.fail_term(now_us, deadline_us, true);
             return false;
@@ -349,7 +353,8 @@ impl Network for Lines {
                 seen_us.unwrap_or_else(|| self.fetch(validator, bytes, known_us) + check_us);
             let index = usize::from(validator);
             self.seen_us[index] = seen_us.max(self.seen_us[index]);
-            self.opened_us[index] = known_us.max(self.seen_us[index]);
+            self.planned_us[index] = self.wires.work(validator, self.seen_us[index], plan_us);
+            self.opened_us[index] = known_us.max(self.planned_us[index]);
         }
         let began_us = self.view_began_us();
         self.patience.note_notarization(began_us);
@@ -375,8 +380,9 @@ impl Network for Lines {
     }
 
     fn sight_us(&self, validator: ValidatorId) -> (u64, u64) {
-        let seen_us = self.seen_us[usize::from(validator)];
-        (seen_us, seen_us)
+        let index = usize::from(validator);
+        let planned_us = self.planned_us[index].max(self.seen_us[index]);
+        (planned_us, planned_us)
     }
 
     fn final_us(&self) -> u64 {

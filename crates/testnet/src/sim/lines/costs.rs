@@ -36,10 +36,14 @@ pub fn sheet_bytes(lines: usize) -> usize {
 pub const MESSAGE_US: u64 = 8;
 /// The tag and the copies of a full datagram, at each end.
 pub const DATAGRAM_US: u64 = 2;
-/// Checking one of a batch's signatures.
-const SIGNATURE_NS: u64 = 4500;
-/// Decoding an entry, and applying it to the ledger and the plan.
-const ENTRY_NS: u64 = 5400;
+/// Checking one of a batch's signatures. This and the next three are from `journal/cost-of-a-vouch.md`.
+const SIGNATURE_US: u64 = 6;
+/// Decoding an entry, hashing it, and applying it to the ledger.
+const ENTRY_US: u64 = 2;
+/// What its leader spends besides, to read, choose and encode it.
+pub const CHOOSING_US: u64 = 1;
+/// The plan that follows a batch, for each of its entries. It is made after the vote.
+pub const PLANNING_US: u64 = 1;
 /// What an empty batch costs besides.
 pub const BATCH_US: u64 = 500;
 /// Checking the leader's signature on a proposal or a piece.
@@ -50,11 +54,11 @@ pub const CERTIFICATE_US: u64 = 1300;
 /// This is spent waiting, and takes no CPU.
 pub const SYNC_US: u64 = 1000;
 
-/// The vouches come sheet by sheet.
+/// On the way to a vote. The vouches come sheet by sheet.
 pub fn batch_us(entries: &[Entry]) -> u64 {
     let share_a_sheet = |a: &Entry, b: &Entry| {
         a.is_in_a_sheet() && b.is_in_a_sheet() && a.validator() == b.validator()
     };
     let signatures = entries.chunk_by(share_a_sheet).count() as u64;
-    BATCH_US + (SIGNATURE_NS * signatures + ENTRY_NS * entries.len() as u64) / 1000
+    BATCH_US + SIGNATURE_US * signatures + ENTRY_US * entries.len() as u64
 }
