@@ -315,7 +315,7 @@ impl Handle {
     }
 
     /// Offers an entry whose signature the caller has checked. Resolves once its standing is
-    /// final, where `Admissible` means counted. That can take as long as an outage.
+    /// final and [`Self::settled`] shows it. `Admissible` means counted. That can take as long as an outage.
     pub async fn submit(&self, entry: Entry) -> Result<Admissibility, Busy> {
         let _attention = self.attend().await;
         let (reply, admissibility) = oneshot::channel();

@@ -63,6 +63,8 @@ impl Pending {
 #[derive(Default)]
 pub struct Outbox {
     pending: Vec<Pending>,
+    /// See [`Self::answer_clients`].
+    answers: Vec<(oneshot::Sender<Admissibility>, Admissibility)>,
 }
 
 impl Outbox {
@@ -154,13 +156,22 @@ impl Outbox {
             let mut is_told = false;
             for pending in awaited.iter_mut().filter(|pending| pending.entry == entry) {
                 let Some(reply) = pending.reply.take() else { continue };
-                if is_told || pending.sent.is_none() {
-                    _ = reply.send(Admissibility::Repeat);
-                } else {
-                    // A request that has timed out leaves the word to its client's next.
-                    is_told = reply.send(Admissibility::Admissible).is_ok();
-                }
+                // A request that has timed out leaves the word to its client's next.
+                let is_first = !is_told && pending.sent.is_some() && !reply.is_closed();
+                is_told |= is_first;
+                let answer =
+                    if is_first { Admissibility::Admissible } else { Admissibility::Repeat };
+                self.answers.push((reply, answer));
             }
+        }
+    }
+
+    /// A client looks for whatever it is told is in the log. So answers wait until the settled state
+    /// `is_shown`, which at an era's end takes a further height.
+    pub fn answer_clients(&mut self, is_shown: bool) {
+        match is_shown {
+            true => self.answers.drain(..).for_each(|(reply, answer)| _ = reply.send(answer)),
+            false => self.answers.retain(|(reply, _)| !reply.is_closed()),
         }
     }
 
@@ -184,13 +195,10 @@ impl Outbox {
                 && tip.wants(&pending.entry)
                 && !planner.has_room_for(tip, &block.message)
             {
-                pending.reply.take().map(|reply| reply.send(Refusal::ShardBusy.into()));
+                self.answers.extend(pending.reply.take().zip(Some(Refusal::ShardBusy.into())));
                 return false;
             }
-            let is_over = matches!(
-                admissibility,
-                Admissibility::Repeat | Admissibility::Conflicting | Admissibility::Late
-            );
+            let is_over = admissibility.is_over();
             let is_refused = admissibility != Admissibility::Admissible
                 && admissibility == tip.admissibility(&pending.entry);
             // A client that is told of a refusal may rely on its report never counting, and any
@@ -199,7 +207,7 @@ impl Outbox {
                 matches!(pending.entry, Entry::Report(_)) && admissibility.may_count();
             if let Some(reply) = pending.reply.take_if(|_| is_over || (is_refused && !is_under_way))
             {
-                _ = reply.send(admissibility);
+                self.answers.push((reply, admissibility));
             }
             // Our own report may be refused now, and wanted once its block has a band or a dispute.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);

@@ -152,7 +152,7 @@ fn receipt_for_a_former_key(
     let admissibility = closed.unwrap_or_else(|| ledger.admissibility(&Entry::Report(*signed)));
     // Protocol 5 kept an objection for the backing across a change of keys. It has yet to count.
     let is_held = ledger.open_block(block.shard, block.slot).is_some_and(|it| it.holds(signed));
-    match life_of(history, block)?.filter(|_| is_held || is_over(admissibility)) {
+    match life_of(history, block)?.filter(|_| is_held || admissibility.is_over()) {
         Some(life_us) if history.is_by_a_holder(validator, signed, &life_us)? => {
             receipt(block, (!is_held).then_some(admissibility)).map(Some)
         }
@@ -195,17 +195,6 @@ fn life_of(history: &History, block: BlockRef) -> Result<Option<RangeInclusive<u
     Ok(verdict.map(|verdict| verdict.logged_us..=verdict.closed_us))
 }
 
-fn is_over(admissibility: Admissibility) -> bool {
-    matches!(
-        admissibility,
-        Admissibility::Repeat | Admissibility::Conflicting | Admissibility::Late
-    )
-}
-
-fn may_change(admissibility: Admissibility) -> bool {
-    admissibility.may_count() || admissibility == Admissibility::UnknownBlock
-}
-
 /// The ledger calls a report late in any slot that takes no more blocks, even one that it gave up
 /// unused. Only a dispute's verdict says which reports counted.
 fn admissibility_in_closed_slot(verdict: Option<&Verdict>, report: &Report) -> Admissibility {
@@ -228,23 +217,16 @@ async fn settle(
 ) -> Result<Option<Admissibility>, ErrorBody> {
     // Anyone can replay a signed entry, so what is already settled never reaches the node's thread.
     let admissibility = history.ledger().admissibility(&entry);
-    if !may_change(admissibility) && !history.ledger().wants(&entry) {
+    let may_change = admissibility.may_count() || admissibility == Admissibility::UnknownBlock;
+    if !may_change && !history.ledger().wants(&entry) {
         return Ok(Some(admissibility));
     }
     drop(history);
     if let Entry::Block(block) = entry {
         api.note_sent(block);
     }
-    let settled = async {
-        let admissibility =
-            api.node.submit(entry).await.map_err(|busy| ErrorCode::Busy.because(busy))?;
-        // The node answers before it shows the height, and at an era's end a whole height before.
-        if admissibility == Admissibility::Admissible || !may_change(admissibility) {
-            shown(api, |history| !may_change(history.ledger().admissibility(&entry))).await;
-        }
-        Ok(admissibility)
-    };
-    timeout_at(deadline, settled).await.ok().transpose()
+    let answer = timeout_at(deadline, api.node.submit(entry)).await.ok().transpose();
+    answer.map_err(|busy| ErrorCode::Busy.because(busy))
 }
 
 fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Receipt, ErrorBody> {

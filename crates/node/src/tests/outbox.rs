@@ -27,6 +27,7 @@ fn one_admissible() -> Effects {
 /// By a planner that has yet to find any room.
 fn review(outbox: &mut Outbox, settled: &Ledger, tip: &Ledger) {
     outbox.review(Ledgers { settled, tip, parent: tip, planner: &Planner::default() });
+    outbox.answer_clients(true);
 }
 
 #[test]
@@ -169,6 +170,9 @@ fn an_objection_that_counts_at_the_backing_is_no_repeat() {
     outbox.due(1, &ledger(1, &[logged]), Instant::now());
     let counted = vec![(block, Evidence::new(&objection, Role::Checker))];
     outbox.note_final(&[], &Effects { counted, ..Effects::default() });
+    outbox.answer_clients(false);
+    assert_eq!(client.try_recv(), Err(TryRecvError::Empty));
+    outbox.answer_clients(true);
     assert_eq!(client.try_recv(), Ok(Admissibility::Admissible));
 }
 
