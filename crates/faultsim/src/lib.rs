@@ -18,6 +18,7 @@ mod operators;
 mod plan;
 mod process;
 mod seeker;
+mod shared_queue;
 #[cfg(test)]
 mod tests;
 mod witness;

@@ -1,6 +1,6 @@
 //! Datagrams between machines.
 
-use crate::{Millis, Rng, address::Datagram};
+use crate::{Millis, Rng, address::Datagram, shared_queue::SharedQueue};
 use rand::{RngExt, seq::IndexedRandom};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
 
 const STRAGGLER_DELAY: Millis = 20_000;
 /// The headers of IPv6 and UDP.
-const HEADER_BYTES: usize = 48;
+pub const HEADER_BYTES: usize = 48;
 const RECORDED_DATAGRAMS: usize = 256;
 
 /// How the network treats each datagram.
@@ -100,6 +100,7 @@ pub struct Network {
     /// Each with the time at which it heals.
     pub cuts: Vec<(Millis, Cut)>,
     pub ports: Vec<Port>,
+    shared: Option<SharedQueue>,
     rng: Rng,
     /// By arrival and then by order of sending.
     in_flight: BTreeMap<(Millis, u64), Packet>,
@@ -111,7 +112,11 @@ impl Network {
     pub fn new(machines: usize, rng: Rng) -> Self {
         let (weather, cuts, in_flight, trace) = <_>::default();
         let ports = vec![Port::default(); machines];
-        Self { weather, cuts, ports, rng, in_flight, sent: 0, trace }
+        Self { weather, cuts, ports, shared: None, rng, in_flight, sent: 0, trace }
+    }
+
+    pub fn share_queue(&mut self, packets_a_second: u64, now: Millis) {
+        self.shared = Some(SharedQueue::new(packets_a_second, now));
     }
 
     /// A hash of every datagram sent so far, with its time and its ends.
@@ -128,6 +133,7 @@ impl Network {
         let Weather { loss, damage, delay, jitter, stragglers, .. } = self.weather;
         loss + damage + stragglers <= 0.1
             && delay + jitter <= 200
+            && self.shared.is_none()
             && self.cuts.iter().all(|(until, _)| now >= *until)
             && self.ports.iter().all(|port| port.line(now).is_none())
     }
@@ -139,6 +145,13 @@ impl Network {
 
     pub fn send(&mut self, from: usize, to: usize, datagram: &Datagram, now: Millis) {
         (from, to, datagram, now).hash(&mut self.trace);
+        match &mut self.shared {
+            Some(shared) => shared.push(from, to, datagram.clone()),
+            None => self.carry(from, to, datagram, now),
+        }
+    }
+
+    fn carry(&mut self, from: usize, to: usize, datagram: &Datagram, now: Millis) {
         let line = self.ports[from].line(now);
         let Some(left) = self.ports[from].outward.pass(line, datagram, now) else { return };
         let Weather { loss, duplication, damage, delay, jitter, stragglers } = self.weather;
@@ -172,6 +185,9 @@ impl Network {
     }
 
     pub fn next_arrival(&mut self, now: Millis) -> Option<(usize, Datagram)> {
+        while let Some((from, to, datagram)) = self.shared.as_mut().and_then(|it| it.pop(now)) {
+            self.carry(from, to, &datagram, now);
+        }
         loop {
             let packet = self.in_flight.first_entry().filter(|at| at.key().0 <= now)?.remove();
             let port = &mut self.ports[packet.to];

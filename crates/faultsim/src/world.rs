@@ -275,6 +275,9 @@ impl<'a> World<'a> {
         tracing::info!(ms = now, ?fault);
         match *fault {
             Fault::Weather(weather) => self.network.weather = weather,
+            Fault::SharedQueue { packets_a_second } => {
+                self.network.share_queue(packets_a_second, now)
+            }
             Fault::Partition { ref cut, lasts } => {
                 self.network.cuts.push((now + lasts, cut.clone()))
             }

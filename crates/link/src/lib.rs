@@ -106,6 +106,8 @@ struct Peer {
     repeated: Option<narrow::Repeated>,
     /// When a datagram of its last opened under this era's keys.
     opened: Option<Instant>,
+    /// The serial of its last datagram that was counted as lost.
+    missed: Option<u64>,
     shunned_until: Option<Instant>,
 }
 
@@ -237,13 +239,13 @@ impl Link {
     }
 
     /// Call it before sending a question that is repeated until it is answered. It leaves out the
-    /// copies that would only lengthen a full queue.
+    /// copies that would only lengthen a queue.
     pub fn thin_out_questions(&mut self, to: &mut Vec<ValidatorId>) {
         to.retain(|&peer| self.is_peer(peer));
         self.routes.thin_out_questions(to, self.now);
     }
 
-    /// Call it before causing so many datagrams that could wait. False while they would join a full queue.
+    /// Call it before causing so many datagrams that could wait. They are paid for from the budget of checks.
     pub fn may_add(&mut self, datagrams: usize, now: Instant) -> bool {
         self.routes.may_add(datagrams, now)
     }
@@ -436,6 +438,11 @@ impl Link {
         let age = peer.admission.age(serial)?;
         let is_for_relay = matches!(content, Content::Forward { .. });
         let is_admitted = peer.admission.admit(serial, age, is_for_relay, now);
+        if matches!(&content, Content::Delivery { relays, .. } if !relays.is_empty())
+            && peer.missed.take_if(|missed| *missed == serial).is_some()
+        {
+            self.loss.take_back_a_gap();
+        }
         // Only fragments count, since a train that sounds an uplink is meant to lose most of itself.
         if age == Age::Current
             && let Content::Delivery { body: Body::Fragment(place, _), .. } = content
@@ -444,6 +451,7 @@ impl Link {
             // A gap after a long silence may be of any age, such as that of an outage.
             if peer.opened.is_some_and(|at| now - at < CHECK_EVERY) {
                 self.loss.note_fragment(sender, follows_a_gap, now);
+                peer.missed = follows_a_gap.then(|| serial.saturating_sub(1)).or(peer.missed);
             }
             if follows_a_gap && place.index > 0 {
                 self.uplink.note_loss(sender, 0.0);

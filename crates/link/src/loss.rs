@@ -26,6 +26,11 @@ impl Loss {
         }
     }
 
+    /// Its datagram has come after all, by a longer way.
+    pub fn take_back_a_gap(&mut self) {
+        self.share = (self.share - 1.0 / SAMPLES).max(0.0);
+    }
+
     pub fn note_loser(&mut self, peer: ValidatorId, now: Instant) {
         self.losers.insert(peer, now);
     }

@@ -59,7 +59,10 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         let (now, before) = (self.now, self.survey.latest.map(|(_, began)| began));
-        if before.is_some_and(|began| now - began < SURVEYS_APART) {
+        // If most have not answered the last, their echoes may still wait in a queue.
+        let is_unanswered = 2 * self.survey.awaited.len() > to.len();
+        let gap = if is_unanswered { SURVEY_BELIEVED_FOR / 2 } else { SURVEYS_APART };
+        if before.is_some_and(|began| now - began < gap) {
             return self.send_chatter(priority, to, message, socket);
         }
         (self.survey.latest, self.survey.before) = (Some((self.stamp(), now)), before);

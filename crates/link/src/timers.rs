@@ -55,25 +55,14 @@ pub const CHECKED_IN_FULL_FOR: Duration = secs(60);
 /// Between trials of a detour to one slow peer.
 pub const RACED_EVERY: Duration = secs(1);
 
-// A full queue that all paths share.
-
-/// The longest round trip of the envelope, with a margin. What takes longer has stood in a queue.
-pub const LONGEST_PATH: Duration = secs(3);
-/// A queue has drained by then. If all echoes are still late, the paths have become longer.
-pub const SHORT_PATHS_REMEMBERED_FOR: Duration = secs(60);
-/// After the next late echo was due. A full queue drops most of them.
-pub const CROWDED_FOR: Duration = secs(10);
-/// Between pings that ask whether it is still full.
-pub const CROWDING_TESTED_EVERY: Duration = ticks(5);
-/// After a timely echo. That of the next such ping comes by then.
-pub const UNCROWDED_FOR: Duration = ms(800);
-/// So much of its allowance a node may spend at once. All do so at the same moment.
-pub const SAVED_IN_A_CROWD: Duration = secs(2);
-
 // Finding silent peers.
 
 /// Between asks for ways. The dead are never found, so asking slows down until something changes.
 pub const SEARCH_RETRY: Retry = Retry::between(ticks(2), secs(2)).growing(125, 1);
+/// For a sign that a round of questions has left. No echo may have a way back.
+pub const ROUND_AWAITED_FOR: Duration = secs(10);
+/// A node that no one answers pings each peer this often.
+pub const SWEPT_EVERY: Duration = secs(30);
 /// How long after an ask its offer is still taken.
 pub const OFFER_AWAITED_FOR: Duration = FRESH_FOR.saturating_mul(3);
 /// After anyone last spoke of it.

@@ -16,7 +16,7 @@ use crate::{
 };
 use lattice_protocol::{Signers, ValidatorId};
 use rand::{
-    SeedableRng,
+    RngExt, SeedableRng,
     rngs::StdRng,
     seq::{IndexedRandom, IteratorRandom},
 };
@@ -29,8 +29,6 @@ const MISSED_CHECKS: Limit = Limit::per_second(3);
 const MOST_TO_ONE_WITNESS: usize = WINDOW as usize / 2;
 /// A long train is cut into about so many runs, each for one witness and one system call.
 const RUNS: usize = 256;
-/// About what the shortest train takes, with its questions and answers.
-const LEAST_DATAGRAMS: usize = 180;
 
 pub struct Uplink {
     rng: StdRng,
@@ -78,6 +76,11 @@ impl Uplink {
         }
     }
 
+    pub fn note_stall(&mut self) {
+        self.doubt();
+        self.is_stalled = true;
+    }
+
     /// Any share of what it sends may be lost, and no one would ask for a repair.
     fn doubt(&mut self) {
         (self.is_doubted, self.suspected_loss) = (true, 1.0);
@@ -112,16 +115,17 @@ impl Link {
     }
 
     /// Call it while terms fail. A short queue can drop all that a burst holds for a peer, which
-    /// then asks for no repair.
+    /// then asks for no repair. All nodes see a stall at once, so about one of them heeds it in a tick.
     pub fn note_stall(&mut self) {
-        self.uplink.doubt();
-        self.uplink.is_stalled = true;
+        if self.uplink.rng.random_ratio(1, self.committee.seats().count() as u32) {
+            self.uplink.note_stall();
+        }
     }
 
     pub(crate) fn tend_uplink(&mut self, socket: &mut dyn Socket) {
         let (burst, rate, now) = (self.pacer.largest_burst, self.pacer.rate, self.now);
         match self.uplink.sounding.take() {
-            None if self.uplink.is_due(burst, rate, now) && self.may_add(LEAST_DATAGRAMS, now) => {
+            None if self.uplink.is_due(burst, rate, now) => {
                 self.uplink.sounded_burst = self.uplink.sounded_burst.max(burst);
                 let most_length =
                     self.possible_witnesses().len().min(WITNESSES) * MOST_TO_ONE_WITNESS;

@@ -3,7 +3,7 @@
 //! If every helper is near the leader, only a route's last hop is long, wherever it ends. That takes
 //! no map of the network: the leader needs only its own round trips (`journal/near-helpers.md`).
 
-use crate::ORDINARY_LINE;
+use crate::{ORDINARY_LINE, term_of};
 use lattice_protocol::ValidatorId;
 use rand::{Rng, seq::SliceRandom};
 use std::time::Duration;
@@ -13,6 +13,13 @@ use std::time::Duration;
 const FEWEST_ONE_IN: usize = 8;
 /// Round trips that differ by less are told apart more by busy loops than by distance.
 const ALIKE: Duration = Duration::from_millis(15);
+
+/// No one asks for a lost finalization. So in one of so many terms, it rests on no near relay.
+const DIRECT_EVERY_TERMS: u64 = 4;
+
+pub fn is_finalized_directly(view: u64) -> bool {
+    term_of(view).is_multiple_of(DIRECT_EVERY_TERMS)
+}
 
 pub struct Near {
     /// The nearest come first, in a random order.

@@ -13,6 +13,7 @@ mod open_seeds;
 mod reforms;
 mod regressions;
 mod resizing;
+mod shared_queue;
 mod spares;
 
 use crate::{

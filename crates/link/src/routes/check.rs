@@ -1,5 +1,6 @@
 //! Whether one path to one peer works. Only an echo from that peer says so.
 
+use super::Need;
 use crate::timers::{CHECK_EVERY, GRACE, LEAST_PING_GAP, LONGEST_ROUND_TRIP};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -7,7 +8,10 @@ use tokio::time::Instant;
 #[derive(Default)]
 pub struct Check {
     /// A ping is wanted as soon as may be.
-    pub is_wanted: bool,
+    is_wanted: bool,
+    pub need: Need,
+    /// Its next ping could not be paid for, so the next message is to be its next try.
+    is_put_off: bool,
     /// Stamped datagrams since the last echo.
     pub tries: u32,
     pub tried: Option<Instant>,
@@ -39,11 +43,20 @@ fn smooth(estimate: Option<Duration>, sample: Duration) -> Duration {
 
 impl Check {
     pub fn is_due(&self, now: Instant) -> bool {
-        self.is_wanted || (self.tries == 0 && !is_within(self.tried, CHECK_EVERY, now))
+        self.is_wanted
+            || self.is_put_off
+            || (self.tries == 0 && !is_within(self.tried, CHECK_EVERY, now))
+    }
+
+    /// Begins it, or raises the need of the one that is under way.
+    pub fn want(&mut self, need: Need) {
+        self.need = if self.is_under_way() { self.need.max(need) } else { need };
+        self.is_wanted |= self.tries == 0;
+        self.is_put_off = false;
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.is_wanted || self.tries > 0
+        (self.is_wanted || self.tries > 0) && !self.is_put_off
     }
 
     /// Whether an echo that took `round_trip` is for a later try than the first, which is then lost and not late.
@@ -63,9 +76,13 @@ impl Check {
         (self.is_wanted, self.tries, self.tried) = (false, self.tries + 1, Some(now));
     }
 
+    pub fn put_off(&mut self) {
+        (self.is_wanted, self.is_put_off) = (false, true);
+    }
+
     /// Ends it with no result.
     pub fn abandon(&mut self) {
-        (self.is_wanted, self.tries) = (false, 0);
+        (self.is_wanted, self.is_put_off, self.tries) = (false, false, 0);
     }
 
     pub fn note_echo(&mut self, round_trip: Duration, now: Instant) {
@@ -75,7 +92,8 @@ impl Check {
         // A peer that wakes answers all its old pings at once, which is one sample and not many.
         let in_burst = self.round_trip.filter(|_| is_within(self.answered, LEAST_PING_GAP, now));
         let sample = in_burst.map_or(round_trip, |estimate| estimate.min(round_trip));
-        (self.is_wanted, self.tries, self.answered) = (false, 0, Some(now));
+        self.abandon();
+        self.answered = Some(now);
         self.round_trip = Some(smooth(self.round_trip, sample));
     }
 
@@ -92,6 +110,7 @@ impl Check {
             LEAST_PING_GAP.max(round_trip / 8)
         };
         match self.tries {
+            _ if self.is_put_off => Step::Rest,
             0 if self.is_wanted => Step::Ping,
             0 => Step::Rest,
             _ if is_within(self.tried, wait, now) => Step::Wait,

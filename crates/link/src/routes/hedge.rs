@@ -6,7 +6,7 @@
 //! A sample tells whether the cut is wide. Otherwise one validator that answers only through some
 //! relay, or pretends to, would draw a copy of the whole network's traffic to that relay.
 
-use super::{EXCHANGE, Errand, Path, Route, Routes, is_within};
+use super::{Errand, Need, Path, Route, Routes, is_within};
 use crate::{
     frame::Control,
     timers::{CHECK_EVERY, FRESH_FOR},
@@ -28,7 +28,7 @@ impl Routes {
         let is_known_wide = sampled >= Some(self.cut_since) && !self.is_cut_narrow();
         if is_known_wide
             || is_within(sampled, FRESH_FOR, now)
-            || !self.crowding.allows(SAMPLED * EXCHANGE, now)
+            || !self.budget.spend(SAMPLED.min(self.seats.count()), Need::Own, now)
         {
             return;
         }
@@ -67,8 +67,7 @@ impl Routes {
             (None, true) => self.own_way_across()?,
             (None, false) => return None,
         };
-        let is_sent = self.is_path_to(peer, &relays) && self.crowding.allows(relays.len() + 1, now);
-        is_sent.then_some(Route { relays, is_checked: is_silent })
+        self.is_path_to(peer, &relays).then_some(Route { relays, is_checked: is_silent })
     }
 
     /// A working detour, and the peer that it leads to.

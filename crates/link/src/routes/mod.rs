@@ -3,26 +3,25 @@
 //! Now and then a datagram is stamped, and its receiver echoes it. A peer that leaves a few stamps
 //! unanswered is *silent*. Detours to it are found by asking neighbours (`search.rs`), and are kept
 //! while echoes come back and the direct path stays far worse (`slow.rs`). Nothing is spent on a peer
-//! that nobody sends to, and little on all the others together (`budget.rs`), least of all while
-//! echoes come late (`crowding.rs`).
+//! that nobody sends to, and little on all the others together (`budget.rs`).
 
 mod budget;
 mod check;
-mod crowding;
 mod hedge;
 mod pinging;
+mod questions;
 mod roll_call;
 mod search;
 mod slow;
+mod sweep;
 mod ways;
 
 pub use roll_call::Attendance;
 
 use super::frame::{Control, MAX_RELAYS, Path};
 use crate::timers::{AVERAGED_EVERY, CHECK_EVERY, GRACE, SILENT_PINGED_EVERY};
-use budget::{Budget, DETOUR_CHECK, IDLE_CHECK, Need};
+use budget::{Budget, Need, cost_through};
 use check::{Check, is_within};
-use crowding::{Crowding, EXCHANGE};
 use hedge::Sample;
 use lattice_protocol::{Seats, ValidatorId};
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -64,8 +63,6 @@ struct Peer {
     raced: Option<Instant>,
     looked_up: Option<Instant>,
     sent_to: Option<Instant>,
-    /// When it was last sent a question, unless it has been heard since.
-    questioned: Option<Instant>,
     heard_directly: Option<Instant>,
     /// The reverse of the way by which it was last heard, if no direct datagram came just before.
     way_back: Option<(Path, Instant)>,
@@ -114,12 +111,9 @@ pub struct Routes {
     averaged: Option<Instant>,
     /// How many tries an answered check takes: 1 without loss, and 2 at 30%.
     usual_tries: f32,
-    /// Peers that have fallen silent since any answered directly.
-    silent_in_a_row: usize,
+    sweep: sweep::Sweep,
+    rounds: questions::Rounds,
     budget: Budget,
-    /// For checks that may be left out. They must not use up what a search needs.
-    idle_budget: Budget,
-    crowding: Crowding,
     ways: Ways,
     search: Search,
     errands: Vec<Errand>,
@@ -145,10 +139,9 @@ impl Routes {
             usual_round_trip: Duration::ZERO,
             averaged: None,
             usual_tries: 1.0,
-            silent_in_a_row: 0,
+            sweep: <_>::default(),
+            rounds: <_>::default(),
             budget: Budget::new(seats.count()),
-            idle_budget: Budget::new(seats.count()),
-            crowding: Crowding::new(seats.count()),
             ways: Ways::default(),
             search: Search::new(now),
             errands: Vec::new(),
@@ -161,8 +154,6 @@ impl Routes {
         let old = std::mem::replace(&mut self.seats, seats.clone());
         self.peers.resize_with(seats.id_space(), Peer::default);
         self.budget.share_among(seats.count());
-        self.idle_budget.share_among(seats.count());
-        self.crowding.share_among(seats.count());
         for leaver in old.ids().filter(|&id| !seats.contains(id)) {
             self.peers[usize::from(leaver)] = Peer::default();
             for set in [&mut self.checking, &mut self.silent, &mut self.slow, &mut self.stirring] {
@@ -220,6 +211,11 @@ impl Routes {
 
     /// The route for one message.
     pub fn choose(&mut self, peer: ValidatorId, now: Instant) -> Route {
+        self.choose_for(Need::Own, peer, now)
+    }
+
+    /// The stamp is free, since it adds one echo to a message. `need` is that of any further tries.
+    fn choose_for(&mut self, need: Need, peer: ValidatorId, now: Instant) -> Route {
         let is_silent = self.silent.contains(&peer);
         let detour = if is_silent { self.choose_detour(peer) } else { None };
         let state = &mut self.peers[usize::from(peer)];
@@ -228,10 +224,11 @@ impl Routes {
             Some(detour) => (detour.relays.clone(), &mut detour.check),
             None => (Path::new(), &mut state.direct),
         };
-        let is_checked = check.is_due(now) && self.crowding.allows(relays.len() + 1, now);
+        let is_checked = check.is_due(now);
         if is_checked && is_silent && relays.is_empty() {
             check.tried = Some(now);
         } else if is_checked {
+            check.want(need);
             check.note_try(now);
             self.checking.insert(peer);
         }
@@ -246,7 +243,7 @@ impl Routes {
         let costs_a_check = !self.silent.contains(&peer) && self.peer(peer).direct.is_due(now);
         match costs_a_check && !self.may_check_idly(now) {
             true => Route::default(),
-            false => self.choose(peer, now),
+            false => self.choose_for(Need::Others, peer, now),
         }
     }
 
@@ -256,8 +253,12 @@ impl Routes {
         Route { is_checked: route.is_checked || route.relays.is_empty(), ..route }
     }
 
+    pub fn may_add(&mut self, datagrams: usize, now: Instant) -> bool {
+        self.budget.spend(datagrams, Need::Others, now)
+    }
+
     pub fn may_check_idly(&mut self, now: Instant) -> bool {
-        self.idle_budget.spend(IDLE_CHECK, Need::Own, now)
+        self.budget.admits_idle_check(now)
     }
 
     /// The routes for the echo of a datagram that came through `relays`. An echo is small, and it
@@ -280,7 +281,6 @@ impl Routes {
     pub fn heard(&mut self, peer: ValidatorId, relays: &[ValidatorId], now: Instant) {
         let is_silent = self.silent.contains(&peer);
         let state = &mut self.peers[usize::from(peer)];
-        state.questioned = None;
         if relays.is_empty() {
             state.heard_directly = Some(now);
         } else if is_silent || !is_within(state.heard_directly, GRACE, now) {
@@ -300,13 +300,14 @@ impl Routes {
     }
 
     pub fn on_echo(&mut self, peer: ValidatorId, relays: Path, round_trip: Duration, now: Instant) {
+        self.rounds.note_echo(now.checked_sub(round_trip).unwrap_or(now));
         if relays.is_empty() {
             return self.on_direct_echo(peer, round_trip, now);
         }
         if !self.silent.contains(&peer) && self.beats_direct(peer, round_trip) {
             self.fall_silent(peer, now);
         }
-        if self.silent.contains(&peer) {
+        if self.silent.contains(&peer) && !self.is_outrun_by_direct(peer, round_trip, now) {
             self.on_detour_echo(peer, &relays, round_trip, now);
         }
     }
@@ -318,8 +319,7 @@ impl Routes {
             self.usual_tries += (state.direct.tries as f32 - self.usual_tries) / 8.0;
         }
         state.direct.note_echo(round_trip, now);
-        self.silent_in_a_row = 0;
-        self.crowding.note_echo(peer, round_trip, self.usual_round_trip, now);
+        self.sweep.note_echo(now);
         if !self.is_direct_good(peer, round_trip, now) {
             return;
         }
@@ -376,7 +376,8 @@ impl Routes {
         self.check_all(now);
         self.race_a_detour(now);
         self.call_the_silent(now);
-        self.test_the_crowding(now);
+        self.sweep_if_lonely(now);
+        self.follow_the_rounds(now);
         std::mem::take(&mut self.errands)
     }
 
@@ -431,7 +432,7 @@ impl Routes {
 
     /// A peer that is sent to through relays is also tried directly, and through others.
     fn widen(&mut self, peer: ValidatorId, now: Instant) {
-        self.ping_directly(peer, CHECK_EVERY, now);
+        self.ping_directly(peer, CHECK_EVERY, Need::Own, now);
         self.try_any_way(peer, Need::Others, now);
     }
 
@@ -443,13 +444,11 @@ impl Routes {
 
     fn try_detour(&mut self, peer: ValidatorId, relays: &[ValidatorId], need: Need, now: Instant) {
         let known = self.peer(peer).detours.iter().find(|detour| detour.relays == relays);
-        if known.is_none_or(|detour| detour.check.is_due(now))
-            && self.budget.spend(DETOUR_CHECK, need, now)
-        {
+        if known.is_none_or(|detour| detour.check.is_due(now)) && self.budget.affords(need, now) {
             let index = self.detour_index(peer, relays);
-            self.peers[usize::from(peer)].detours[index].check.is_wanted = true;
+            self.peers[usize::from(peer)].detours[index].check.want(need);
             self.checking.insert(peer);
-            self.ping_directly(peer, SILENT_PINGED_EVERY, now);
+            self.ping_directly(peer, SILENT_PINGED_EVERY, Need::Others, now);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Starting checks, repeating their pings, and taking a peer for silent when they fail.
 
 use super::{
-    EXCHANGE, Errand, Path, Route, Routes,
-    budget::{CALL, DIRECT_CHECK, Need},
+    Errand, Need, Path, Route, Routes,
     check::{Check, Step, is_within},
+    cost_through,
 };
 use crate::{
     frame::Control,
@@ -12,17 +12,12 @@ use crate::{
     },
 };
 use lattice_protocol::ValidatorId;
-use rand::seq::IndexedRandom;
 use std::time::Duration;
 use tokio::time::Instant;
 
 /// For direct paths, and as many again for detours, so that neither kind holds up the other.
 const PINGS_A_TICK: usize = 40;
 const FEW_SILENT: usize = 32;
-/// Once this many peers in a row have fallen silent, a node may have few neighbours left.
-const LONELY_AFTER: usize = 20;
-/// It then checks this many others for each, until one answers.
-const CHECKED_FOR_EACH_SILENT: usize = 4;
 
 impl Routes {
     /// Whether it has not answered within `span`, and is not known to be silent.
@@ -32,9 +27,8 @@ impl Routes {
             && !self.silent.contains(&peer)
     }
 
-    pub(super) fn check_directly(&mut self, peer: ValidatorId) {
-        let check = &mut self.peers[usize::from(peer)].direct;
-        check.is_wanted |= check.tries == 0;
+    pub(super) fn check_directly(&mut self, peer: ValidatorId, need: Need) {
+        self.peers[usize::from(peer)].direct.want(need);
         self.checking.insert(peer);
     }
 
@@ -47,10 +41,9 @@ impl Routes {
         now: Instant,
     ) -> bool {
         let is_checked = self.is_stale(peer, span, now)
-            && (self.peer(peer).direct.is_under_way()
-                || self.budget.spend(DIRECT_CHECK, need, now));
+            && (self.peer(peer).direct.is_under_way() || self.budget.affords(need, now));
         if is_checked {
-            self.check_directly(peer);
+            self.check_directly(peer, need);
         }
         is_checked
     }
@@ -59,9 +52,9 @@ impl Routes {
     pub(super) fn greet(&mut self, peer: ValidatorId, now: Instant) {
         if self.silent.contains(&peer) {
             self.look_up(peer, CHECK_EVERY, now);
-            self.ping_directly(peer, GREETED_EVERY, now);
+            self.ping_directly(peer, GREETED_EVERY, Need::Others, now);
             if let Some(relays) = self.ways.guess(peer, &mut self.rng) {
-                self.try_detour(peer, &relays, Need::Own, now);
+                self.try_detour(peer, &relays, self.need_of(peer, now), now);
             }
         } else {
             self.check_if_stale(peer, GREETED_EVERY, Need::Others, now);
@@ -96,12 +89,8 @@ impl Routes {
             let most_tries = most_tries * hops.min(3);
             let step = check.step(most_tries, usual_round_trip * hops, now);
             if step == Step::Ping && *pings > 0 {
-                // The second try pays for all the rest, so that some checks come to an end.
-                let tries = if check.tries == 0 { 1 } else { most_tries - 1 };
-                if check.tries <= 1
-                    && !self.crowding.allows(EXCHANGE * (tries * hops) as usize, now)
-                {
-                    check.abandon();
+                if !self.budget.spend(cost_through(relays), check.need, now) {
+                    check.put_off();
                     return Step::Rest;
                 }
                 *pings -= 1;
@@ -141,20 +130,8 @@ impl Routes {
         if is_within(self.peer(peer).sent_to, FRESH_FOR, now) || self.silent.len() <= FEW_SILENT {
             self.search.hurry(now);
         }
-        self.try_any_way(peer, Need::Own, now);
-        self.silent_in_a_row += 1;
-        if self.silent_in_a_row == LONELY_AFTER {
-            self.wait_for_late_echoes(now);
-        }
-        if self.silent_in_a_row >= LONELY_AFTER {
-            let is_unchecked = |other: &ValidatorId| {
-                self.is_stale(*other, CHECK_EVERY, now) && !self.peer(*other).direct.is_under_way()
-            };
-            let unchecked: Vec<_> = self.seats.ids().filter(is_unchecked).collect();
-            for &other in unchecked.sample(&mut self.rng, CHECKED_FOR_EACH_SILENT) {
-                self.check_directly(other);
-            }
-        }
+        self.try_any_way(peer, self.need_of(peer, now), now);
+        self.sweep.note_silence();
     }
 
     /// However many are silent, they cost at most one ping a tick and one look-up a second, in turns.
@@ -163,9 +140,9 @@ impl Routes {
             self.silent.range(last + 1..).next().or(self.silent.first()).copied()
         };
         let [Some(to_ping), Some(to_look_up)] = self.turns.map(after) else { return };
-        if self.budget.spend(CALL, Need::Idle, now) {
+        if self.budget.affords(Need::Idle, now) {
             self.turns[0] = to_ping;
-            self.ping_directly(to_ping, SILENT_PINGED_EVERY, now);
+            self.ping_directly(to_ping, SILENT_PINGED_EVERY, Need::Idle, now);
         }
         if !is_within(self.looked_up, TURNS_APART, now) {
             (self.turns[1], self.looked_up) = (to_look_up, Some(now));
@@ -174,9 +151,15 @@ impl Routes {
     }
 
     /// Pings a silent peer, unless that was done within `span`.
-    pub(super) fn ping_directly(&mut self, peer: ValidatorId, span: Duration, now: Instant) {
+    pub(super) fn ping_directly(
+        &mut self,
+        peer: ValidatorId,
+        span: Duration,
+        need: Need,
+        now: Instant,
+    ) {
         let state = &mut self.peers[usize::from(peer)];
-        if !is_within(state.direct.tried, span, now) && self.crowding.allows(EXCHANGE, now) {
+        if !is_within(state.direct.tried, span, now) && self.budget.spend(1, need, now) {
             (state.direct.tried, state.credit) = (Some(now), state.credit.saturating_sub(1));
             let (route, trail) =
                 (Route { relays: Path::new(), is_checked: true }, self.any_trail());

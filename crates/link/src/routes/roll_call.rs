@@ -1,7 +1,7 @@
 //! Who is up. A certificate holds only the first quorum of votes, and a node sends to few but the
 //! leader, so it knows of the rest only by asking.
 
-use super::Routes;
+use super::{Need, Routes};
 use crate::timers::{CHECK_EVERY, FRESH_FOR};
 use lattice_protocol::ValidatorId;
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ impl Routes {
             self.last_called = (self.last_called + 1) % validators;
             let peer = self.seats.at_rank(self.last_called);
             if self.is_stale(peer, CHECK_EVERY, now) {
-                self.check_directly(peer);
+                self.check_directly(peer, Need::RollCall);
             }
         }
         let is_unchecked = |&peer: &ValidatorId| self.is_stale(peer, FRESH_FOR, now);

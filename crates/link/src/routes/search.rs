@@ -7,7 +7,7 @@
 //! then passes a *trail* on: who reaches whom, up to itself. Whoever reaches a trail's start has a
 //! way to the rest of it.
 
-use super::{EXCHANGE, Errand, Need, Path, Routes, is_within};
+use super::{Errand, Need, Path, Routes, is_within};
 use crate::{
     frame::{Control, MAX_RELAYS, payload_bytes},
     timers::{
@@ -20,7 +20,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom, SliceRandom},
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 const WAYS_IN_AN_OFFER: usize = 8;
@@ -28,7 +28,8 @@ const WAYS_IN_AN_OFFER: usize = 8;
 const TRIALS: usize = 2;
 const PINGS_FOR_ASKERS: u32 = 100;
 /// Of the peers that one ask names. A way to a few of them is tried for the rest.
-const CHECKED_FOR_AN_ASK: usize = 12;
+const CHECKED_FOR_AN_ASK: usize = 4;
+const FEW_ANSWERED: usize = 3;
 const MAX_TRAILS: usize = 16;
 
 pub struct Search {
@@ -57,14 +58,18 @@ impl Search {
     }
 }
 
+/// The more are asked about, the older an echo may be, so no asker draws many pings a second.
+fn freshness_for(missed: usize) -> Duration {
+    (SECOND * missed as u32 / PINGS_FOR_ASKERS).clamp(CHECK_EVERY, FRESH_FOR)
+}
+
 impl Routes {
     pub fn on_ask(&mut self, from: ValidatorId, missed: &Signers, now: Instant) {
         if self.search.asked.contains_key(&from) {
             return;
         }
         let missed: Vec<_> = missed.iter().filter(|&peer| self.seats.contains(peer)).collect();
-        // The more are asked about, the older an echo may be, so no asker draws many pings a second.
-        let span = (SECOND * missed.len() as u32 / PINGS_FOR_ASKERS).clamp(CHECK_EVERY, FRESH_FOR);
+        let span = freshness_for(missed.len());
         let mut must_wait = false;
         let stale = missed.iter().copied().filter(|&peer| self.is_stale(peer, span, now));
         for &peer in stale.collect::<Vec<_>>().sample(&mut self.rng, CHECKED_FOR_AN_ASK) {
@@ -78,7 +83,7 @@ impl Routes {
         };
         let unsure: Vec<_> = missed.iter().filter_map(likely_path).collect();
         for (peer, relays) in unsure.sample(&mut self.rng, TRIALS) {
-            self.try_detour(*peer, relays, Need::Others, now);
+            self.try_detour(*peer, relays, Need::Own, now);
             must_wait = true;
         }
         let wait = (self.usual_round_trip + GRACE) * u32::from(must_wait);
@@ -148,13 +153,15 @@ impl Routes {
         self.search.asks += 1;
         self.search.awaited.retain(|_, (at, _)| now - *at < OFFER_AWAITED_FOR);
         self.ways.expire(now);
-        if self.crowding.allows(EXCHANGE, now) {
+        let is_awaited = |&peer: &_| self.need_of(peer, now) == Need::Search;
+        let need = if self.silent.iter().any(is_awaited) { Need::Search } else { Need::Others };
+        if self.budget.spend(1, need, now) {
             self.ask(now);
         }
         if let Some((relays, ends)) = self.ways.any(&mut self.rng)
             && let Some(end) = ends.iter().filter(|v| self.silent.contains(v)).choose(&mut self.rng)
         {
-            self.try_detour(end, &relays, self.need_of(end), now);
+            self.try_detour(end, &relays, self.need_of(end, now), now);
         }
         if !self.detoured.is_empty() && !is_within(self.search.logged, DETOURS_LOGGED_EVERY, now) {
             self.search.logged = Some(now);
@@ -171,24 +178,36 @@ impl Routes {
         self.silent.contains(&peer) && !self.detoured.contains(&peer)
     }
 
-    /// A further way to a peer that has one can wait.
-    fn need_of(&self, peer: ValidatorId) -> Need {
-        if self.is_lost(peer) { Need::Own } else { Need::Others }
+    /// A further way to a peer that has one can wait. So can a first, once one way across is known,
+    /// until there is something to send.
+    pub(super) fn need_of(&self, peer: ValidatorId, now: Instant) -> Need {
+        let is_wanted =
+            self.detoured.is_empty() || is_within(self.peer(peer).sent_to, CHECK_EVERY, now);
+        if self.is_lost(peer) && is_wanted { Need::Search } else { Need::Others }
     }
 
     fn ask(&mut self, now: Instant) {
         let gate = self.ways.any_gate(&mut self.rng).filter(|_| self.rng.random());
-        if let Some(peer) = gate.or_else(|| self.neighbours().choose(&mut self.rng).copied()) {
+        // If few have answered, the unchecked may be silent too. But those few may reach no one else.
+        let mut neighbours = self.neighbours();
+        let has_answered = |&peer: &_| is_within(self.peer(peer).direct.answered, FRESH_FOR, now);
+        let answered = Vec::from_iter(neighbours.iter().copied().filter(has_answered));
+        if (1..=FEW_ANSWERED).contains(&answered.len()) && self.rng.random() {
+            neighbours = answered;
+        }
+        if let Some(peer) = gate.or_else(|| neighbours.choose(&mut self.rng).copied()) {
             self.search.awaited.insert(peer, (now, gate.is_none()));
             let (missed, trail) = (self.silent.iter().copied().collect(), self.any_trail());
-            let route = self.choose(peer, now);
+            let route = self.choose_for_chatter(peer, now);
             self.errands.push(Errand::Say(peer, route, Control::Ask { missed, trail }));
         }
     }
 
     fn offer(&mut self, asker: ValidatorId, missed: &Signers, now: Instant) {
         let mut ways = BTreeMap::<Path, Signers>::new();
-        for peer in missed.iter() {
+        // An older echo may be from before the cut, and the asker would pay for trying that way.
+        let span = freshness_for(missed.count()) + self.usual_round_trip + GRACE;
+        for peer in missed.iter().filter(|&peer| !self.is_stale(peer, span, now)) {
             if let Some(path) = self.fresh_path(peer, now) {
                 ways.entry(path.to_vec()).or_default().insert(peer);
             }
@@ -200,7 +219,7 @@ impl Routes {
         ways.shuffle(&mut self.rng);
         // Our own neighbours are the most that one way can give, and must not be left out.
         ways.sort_by_key(|(relays, _)| !relays.is_empty());
-        let route = self.choose(asker, now);
+        let route = self.choose_for_chatter(asker, now);
         let mut bytes = 0;
         let fitting = ways.into_iter().take(WAYS_IN_AN_OFFER).take_while(|(relays, ends)| {
             bytes += size_of_val(&relays[..]) + ends.as_bytes().len() + 3;
@@ -245,7 +264,7 @@ impl Routes {
         if let Some(relays) = (0..walk.len()).filter_map(joined_at).min_by_key(Vec::len) {
             let ends = ends.filter(|end| self.silent.contains(end) && !relays.contains(end));
             self.consider(&relays, ends.collect(), now);
-            self.check_if_stale(relays[0], CHECK_EVERY, Need::Own, now);
+            self.check_if_stale(relays[0], CHECK_EVERY, Need::Search, now);
         }
     }
 
@@ -256,7 +275,7 @@ impl Routes {
             ends.sort_by_key(|end| self.detoured.contains(end));
             ends.into_iter()
                 .take(TRIALS)
-                .for_each(|end| self.try_detour(end, relays, self.need_of(end), now));
+                .for_each(|end| self.try_detour(end, relays, self.need_of(end, now), now));
         }
     }
 }

@@ -3,11 +3,7 @@
 //! Only round trips that this node has measured are compared, so a network that is slow all over,
 //! or a peer that is slow by every path, keeps to direct paths.
 
-use super::{
-    Errand, Path, Peer, Route, Routes,
-    budget::{DETOUR_CHECK, Need},
-    is_within,
-};
+use super::{Errand, Need, Path, Peer, Route, Routes, cost_through, is_within};
 use crate::{
     frame::Control,
     timers::{CHECK_EVERY, FRESH_FOR, RACED_EVERY, SLOW_ROUND_TRIP, ms},
@@ -72,7 +68,7 @@ impl Routes {
         (state.credit, state.credited) = (state.credit + CREDIT_FOR_AN_ECHO, Some(sent));
         let is_good = state.credit >= CREDIT_NEEDED;
         if !is_good {
-            self.ping_directly(peer, Duration::ZERO, now);
+            self.ping_directly(peer, Duration::ZERO, Need::Own, now);
         }
         is_good
     }
@@ -89,8 +85,7 @@ impl Routes {
         let Some(&peer) = self.slow.iter().filter(is_due).choose(&mut self.rng) else { return };
         self.peers[usize::from(peer)].raced = Some(now);
         if let Some(relays) = self.quick_way_towards(peer, now)
-            && self.crowding.allows(DETOUR_CHECK as usize, now)
-            && self.budget.spend(DETOUR_CHECK, Need::Others, now)
+            && self.budget.spend(1 + cost_through(&relays), Need::Idle, now)
         {
             let routes = [Path::new(), relays].map(|relays| Route { relays, is_checked: true });
             self.errands.extend(routes.map(|route| Errand::Say(peer, route, Control::Ping)));
@@ -111,6 +106,19 @@ impl Routes {
             relays.push(relay);
         }
         self.is_path_to(peer, &relays).then_some(relays)
+    }
+
+    /// Whether a first echo through relays shows nothing: the direct path is no slower, and has answered meanwhile.
+    pub(super) fn is_outrun_by_direct(
+        &self,
+        peer: ValidatorId,
+        round_trip: Duration,
+        now: Instant,
+    ) -> bool {
+        let direct = &self.peer(peer).direct;
+        !self.detoured.contains(&peer)
+            && is_within(direct.answered, round_trip, now)
+            && direct.round_trip.is_some_and(|direct| !is_much_slower(direct, round_trip))
     }
 
     /// Whether an echo through relays has won the race by far.

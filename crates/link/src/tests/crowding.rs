@@ -4,7 +4,7 @@ use super::{
     mesh::{Bottleneck, Mesh},
     *,
 };
-use crate::timers::{TICK, UNCROWDED_FOR, ms};
+use crate::timers::{TICK, ms};
 
 /// What the promise allows for a verdict.
 const LIMIT: Duration = Duration::from_secs(60);
@@ -85,17 +85,37 @@ fn a_third_that_floods_all_with_late_echoes_keeps_no_leader_from_crossing_a_cut(
 }
 
 #[test]
-fn a_collector_in_a_crowd_asks_slowly_and_the_dead_take_no_one_elses_turn() {
-    let (began, mut asked) = (Instant::now(), BTreeSet::new());
+fn a_collector_repeats_its_questions_only_as_the_last_ones_leave() {
+    let began = Instant::now();
     let mut routes = Routes::new(0, committee(900).seats().clone(), 0, began);
-    for (peer, took) in (1..).zip([100, 700, 700, 700].map(ms)) {
-        routes.on_echo(peer, Path::new(), took, began);
-    }
-    for round in 0..50 {
+    let ask = |routes: &mut Routes, round| {
         let mut peers = Vec::from_iter(1..900);
-        routes.thin_out_questions(&mut peers, began + UNCROWDED_FOR + 2 * TICK * round);
-        assert!(peers.len() < if round == 0 { 200 } else { 20 });
-        asked.extend(peers);
+        routes.thin_out_questions(&mut peers, began + 2 * TICK * round);
+        peers.len()
+    };
+    assert_eq!([0, 1, 2].map(|round| ask(&mut routes, round)), [899; 3]);
+    assert!((3..40).map(|round| ask(&mut routes, round)).sum::<usize>() < 110);
+    // It is of a stamp from just after the second round.
+    routes.on_echo(1, Path::new(), 77 * TICK, began + 80 * TICK);
+    assert_eq!([40, 41].map(|round| ask(&mut routes, round)), [899; 2]);
+    assert!(ask(&mut routes, 42) < 10);
+}
+
+/// Every message starts a check, and every check fails.
+#[test]
+fn a_node_that_takes_most_for_silent_keeps_to_its_budget() {
+    const SIZE: u16 = 300;
+    for (dead_from, most_a_second) in [(100, 15), (1, 25)] {
+        let mut mesh = Mesh::new(SIZE, 0);
+        mesh.dead = (dead_from..SIZE).collect();
+        let (all, mut sent) = (Vec::from_iter(1..SIZE), 0);
+        for _ in 0..60 {
+            mesh.send(0, &all, "a prod");
+            mesh.idle(SECOND);
+            sent += all.len() as u64;
+        }
+        let link = &mesh.links[0];
+        let upkeep = link.peers.iter().map(|peer| peer.datagrams_sent).sum::<u64>() - sent;
+        assert!(link.traffic().peers_silent > 100 && upkeep < 60 * most_a_second, "{upkeep}");
     }
-    assert_eq!(asked.len(), 899);
 }

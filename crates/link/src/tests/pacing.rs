@@ -52,7 +52,7 @@ fn one_burst_is_enough_to_find_the_rate_whatever_chance_loses_and_whoever_is_dow
                 let mut mesh = mesh(mbit_s, seed);
                 (mesh.loss, mesh.dead) = (loss, (1..=dead).collect());
                 // On the thinnest line the queue drops whole messages, and only terms that fail show it.
-                mesh.links[0].note_stall();
+                mesh.links[0].uplink.note_stall();
                 burst(&mut mesh, share_of_a_burst(mbit_s));
                 mesh.idle(3 * SECOND);
                 mesh.links[0].uplink_rate() / (mbit_s * MBIT_S)
@@ -75,7 +75,7 @@ fn repairs_start_a_sounding_and_the_next_burst_is_whole() {
 #[test]
 fn a_line_that_is_overloaded_without_a_break_is_found_too() {
     let mut mesh = mesh(30.0, 0);
-    mesh.links[0].note_stall();
+    mesh.links[0].uplink.note_stall();
     for peer in (1..VALIDATORS).cycle().take(2000) {
         (0..22).for_each(|_| mesh.send_with(Priority::History, 0, &[peer], vec![0; 1100].into()));
         mesh.step();
@@ -117,7 +117,7 @@ fn a_fast_line_is_used_as_far_as_bursts_need_it() {
 #[test]
 fn a_line_that_is_mended_gets_its_rate_back() {
     let mut mesh = mesh(2.0, 0);
-    mesh.links[0].note_stall();
+    mesh.links[0].uplink.note_stall();
     burst(&mut mesh, 3000);
     assert!(mesh.links[0].thin_line_rate().is_some());
     mesh.bytes_a_second = None;
@@ -140,7 +140,7 @@ fn nothing_but_a_full_line_lowers_the_rate() {
         for seed in 0..10 {
             let mut mesh = mesh(10_000.0, seed);
             bring_about(&mut mesh);
-            mesh.links[0].note_stall();
+            mesh.links[0].uplink.note_stall();
             burst(&mut mesh, 1000);
             assert_eq!(mesh.links[0].thin_line_rate(), None, "{name}, seed {seed}");
         }

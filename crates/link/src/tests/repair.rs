@@ -102,5 +102,6 @@ fn what_was_lost_in_an_outage_does_not_make_the_network_look_lossy_later() {
     assert!(all_send(0.3, 10) > 0.1);
     all_send(0.0, 30);
     all_send(1.0, 1);
-    assert!(all_send(0.0, 1) < 0.005);
+    let loss = all_send(0.0, 1);
+    assert!(loss < 0.005, "{loss}");
 }

@@ -334,19 +334,21 @@ fn is_offer(message: &Message) -> bool {
     matches!(message, Message::Entries(_) | Message::Sheet(_) | Message::Waiting(_))
 }
 
-/// What any number of nodes may ask of all others, again and again. Other prods come only from a leader.
+/// What a node asks of all others, again and again.
 fn is_question(message: &Message) -> bool {
     use lattice_ordering::Message::{Ask, Prod};
-    matches!(message, Message::Ordering(Ask { .. } | Prod { kind: VoteKind::Nullify, .. }))
+    matches!(message, Message::Ordering(Ask { .. } | Prod { .. }))
 }
 
-/// What passes between all pairs after a start or in a canvass, and a leader's broadcasts. Its prods
-/// check the paths that it needs.
+/// What passes between all pairs after a start or in a canvass, a leader's broadcasts with their
+/// relaying, and what any number of nodes collect to end a term. A leader's prods check the paths that it needs.
 fn is_chatter(message: &Message, to: &[ValidatorId]) -> bool {
-    use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Vote};
+    use lattice_ordering::Message::{Answer, Ask, Certified, Mark, Piece, Prod, Vote};
     match message {
         Message::Ordering(Ask { .. } | Answer { .. } | Mark(_)) => true,
-        Message::Ordering(Certified(_) | Vote(_)) => to.len() > 1,
+        Message::Ordering(Prod { kind, .. }) => *kind == VoteKind::Nullify,
+        Message::Ordering(Vote(vote)) if vote.ballot.kind == VoteKind::Nullify => true,
+        Message::Ordering(Certified(_) | Piece(_) | Vote(_)) => to.len() > 1,
         Message::Canvass(_) | Message::Unlogged(_) | Message::LeftOut(_) | Message::Stored(_) => {
             true
         }

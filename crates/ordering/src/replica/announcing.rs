@@ -2,10 +2,10 @@
 //!
 //! Certificates are most of what the leader of a large network sends. No vote waits for a
 //! finalization, and the next one covers it, so it can afford a hop and relays that drop it.
-//! Those are near the leader, where liars may be all. So a term's first then goes directly.
+//! Those are near the leader, where liars may be all. So in some terms it then goes directly.
 
 use super::Replica;
-use crate::{CertifiedBallot, Message, starts_term};
+use crate::{CertifiedBallot, Message, is_finalized_directly};
 use lattice_protocol::{ValidatorId, VoteKind};
 use rand::seq::IteratorRandom;
 use std::{cmp::Reverse, collections::BTreeMap};
@@ -22,7 +22,7 @@ impl Replica {
             certified.ballot.kind == VoteKind::Finalize && peers.len() > MOST_SENT_DIRECTLY;
         let near =
             is_relayed.then(|| self.near_helpers(view, 0, |_, it| signers.contains(it))).flatten();
-        if !is_relayed || (near.is_some() && starts_term(view)) {
+        if !is_relayed || (near.is_some() && is_finalized_directly(view)) {
             return self.send(peers, Message::Certified(certified.clone()));
         }
         let others = signers.iter().filter(|&signer| signer != self.me);

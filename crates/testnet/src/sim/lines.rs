@@ -189,7 +189,7 @@ impl Lines {
         let notarized_us = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
         self.signers = votes.voters(wires, notarized_us);
         self.voters = votes.voters(wires, notarized_us + micros(TICK));
-        let known_us = votes.announce(wires, &self.survey, notarized_us);
+        let known_us = votes.announce(wires, (&self.survey, self.view), notarized_us);
         self.survey.has_failed |= spread.have_the_near_failed(wires);
         let seen_us = seen_us(wires, &mut spread);
         if votes.has_prodded {
@@ -249,7 +249,7 @@ impl Lines {
         let finalized = votes.collect(&mut self.wires, notarized_us..until_us, |_, _, _, _| {});
         // A later height's finalization covers one that fails, or that misses the watched nodes.
         let Some(at_us) = finalized else { return until_us };
-        let known_us = votes.announce(&mut self.wires, &self.survey, at_us);
+        let known_us = votes.announce(&mut self.wires, (&self.survey, self.view), at_us);
         self.note(Step::Finalized, [at_us]);
         let watched = (0..WATCHED_NODES).filter_map(|_| known_us[usize::from(self.someone())]);
         watched.min().unwrap_or(at_us + micros(BRISK_VIEW))

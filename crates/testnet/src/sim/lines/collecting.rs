@@ -8,7 +8,7 @@ use super::{
 };
 use crate::sim::micros;
 use lattice_link::timers::TICK;
-use lattice_ordering::{MOST_COPIES, timers::PROD_EVERY};
+use lattice_ordering::{MOST_COPIES, is_finalized_directly, timers::PROD_EVERY};
 use lattice_protocol::{Signers, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
 use std::ops::Range;
@@ -153,7 +153,12 @@ impl Collection {
     }
 
     /// Sends the certificate to all. Returns when each has checked it.
-    pub fn announce(&self, wires: &mut Wires, survey: &Survey, now_us: u64) -> Vec<Option<u64>> {
+    pub fn announce(
+        &self,
+        wires: &mut Wires,
+        (survey, view): (&Survey, u64),
+        now_us: u64,
+    ) -> Vec<Option<u64>> {
         wires.meter.note_certificate(self.collector, now_us);
         let bytes = certificate_bytes(wires.plan.rules());
         let everyone = survey.farthest_first(wires);
@@ -161,7 +166,7 @@ impl Collection {
         let (width, voters) = (everyone.len().isqrt() + 1, self.voters(wires, now_us));
         let signers = Signers::from_iter(voters.iter().copied());
         let relays = match is_relayed.then(|| survey.helpers(wires, 0, Some(&signers))) {
-            Some(Some(near)) if survey.has_proposed => {
+            Some(Some(near)) if !is_finalized_directly(view) => {
                 near.helpers.into_iter().take(width).collect()
             }
             Some(None) => Vec::from_iter(voters.sample(&mut wires.rng, width).copied()),
