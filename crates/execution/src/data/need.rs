@@ -117,6 +117,16 @@ impl Need {
         (self.timeouts, self.rests_until_us) = (0, now_us + JAMMERS_REST_US);
     }
 
+    /// A rest after a try that has run out is for the other fetches' sake, and there have been none for `idle_us`.
+    /// One that has merely shared a line looks like a jammer.
+    pub fn note_idleness(&mut self, idle_us: u64) {
+        let Some(timed_out_us) = self.timed_out_us else { return };
+        let is_blamed = self.timeouts == 0;
+        if self.began_us < timed_out_us && (!is_blamed || idle_us >= FREED_WITHIN_US) {
+            self.rests_until_us = 0;
+        }
+    }
+
     pub fn note_error(&mut self, has_timed_out: bool, took_us: u64, now_us: u64) {
         self.rests_until_us = now_us + back_off_us(self.errors);
         self.needs_place = has_timed_out || took_us >= SHORTEST_LIMIT_US;

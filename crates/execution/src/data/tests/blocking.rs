@@ -89,10 +89,13 @@ fn beside_a_jam_s(store: Store, shards: u16, apart_s: u64) -> [u64; 2] {
 #[test]
 #[should_panic(expected = "a block is late")]
 fn known_issue_k8_a_fetch_that_hangs_under_a_lock_costs_no_other_block_its_minute() {
-    for (shards, apart_s) in (1..=3).flat_map(|it| [1, 2].map(|apart_s| (it, apart_s))) {
-        let waits_s = beside_a_jam_s(Store::JammedByOne, shards, apart_s);
-        assert!(waits_s.iter().all(|&it| it < 60), "a block is late: {waits_s:?}");
-    }
+    let cases = (1..=3).flat_map(|it| [1, 2].map(|apart_s| (it, apart_s)));
+    let waits_s =
+        Vec::from_iter(cases.map(|(shards, it)| beside_a_jam_s(Store::JammedByOne, shards, it)));
+    let is_within =
+        |most_s: [u64; 2]| waits_s.iter().all(|it| it[0] < most_s[0] && it[1] < most_s[1]);
+    assert!(is_within([90, 60]), "it has grown worse: {waits_s:?}");
+    assert!(is_within([60, 60]), "a block is late: {waits_s:?}");
 }
 
 /// Twenty shards, whose fetches take 5 s side by side until then.
@@ -100,5 +103,9 @@ fn known_issue_k8_a_fetch_that_hangs_under_a_lock_costs_no_other_block_its_minut
 #[should_panic(expected = "a block is late")]
 fn known_issue_k8_nor_does_it_on_a_distant_store() {
     let waits_s = [0, 1].map(|apart_s| beside_a_jam_s(Store::DistantUntilJammed(5), 20, apart_s));
+    assert!(
+        waits_s.iter().all(|it| it[0] < 1000 && it[1] < 140),
+        "it has grown worse: {waits_s:?}"
+    );
     assert!(waits_s.as_flattened().iter().all(|&it| it < 60), "a block is late: {waits_s:?}");
 }
