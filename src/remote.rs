@@ -111,7 +111,8 @@ pub async fn by_deadline<T>(
     let cause = match timeout(CAUSE_PATIENCE, client.status()).await {
         Ok(Ok(status)) if status.warnings.is_empty() => String::new(),
         Ok(Ok(status)) => format!("\nThe node warns: {}", status.warnings.join("; ")),
-        _ => "\nThe node gives no status.".into(),
+        Ok(Err(error)) => format!("\nThe node gives no status: {:#}", anyhow::Error::from(error)),
+        Err(_) => "\nThe node gives no status.".into(),
     };
     Err(Unavailable(format!("{late}{cause}")).into())
 }

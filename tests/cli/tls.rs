@@ -55,6 +55,7 @@ fn only_a_proxy_with_a_trusted_certificate_for_its_name_is_believed() {
         |slot, node: &str| format!("submit --key p.key --slot {slot} --units 9 --node {node}");
 
     says("trusted", &submit(1, &url), 0, "accept");
+    says("other", &format!("{} --timeout 1s", submit(1, &url)), 3, "invalid peer certificate");
     says("other", &format!("status --node {url}"), 3, "invalid peer certificate");
     let by_address = url.replace("localhost", "127.0.0.1");
     says("trusted", &format!("status --node {by_address}"), 3, "not valid for name");

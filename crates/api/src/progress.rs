@@ -51,9 +51,9 @@ impl Trace {
 }
 
 fn tally(rules: &Rules, open: &OpenBlock) -> Tally {
-    let read = Tally::of(rules, open.readings.values().copied());
+    let passes = open.count_votes(|vote| vote == Vote::Refuses);
+    let read = Tally::of(rules, open.readings.values().copied(), passes);
     Tally {
-        unfinished: read.unfinished + open.count_votes(|vote| vote == Vote::Refuses),
         unable: open.count_votes(|vote| vote == Vote::Unable),
         no_data: open.count_lacking(),
         ..read

@@ -1,5 +1,6 @@
 //! What the validators made of a block, so that its producer can tell a wrong result from a slow run.
 
+use lattice_ledger::near_limit_us;
 use lattice_protocol::{
     Finding, Reading, Rules,
     exact::{self, Exact},
@@ -31,8 +32,15 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn of(rules: &Rules, readings: impl Iterator<Item = Reading>) -> Self {
-        let (mut tally, mut estimates_us) = (Self::default(), Vec::new());
+    /// So many have only said in `passes` that their runs have gone past the near limit. Without them, one
+    /// liar's vouch would be the median of an endless block.
+    pub(crate) fn of(
+        rules: &Rules,
+        readings: impl Iterator<Item = Reading>,
+        passes: usize,
+    ) -> Self {
+        let mut tally = Self { unfinished: passes, ..Self::default() };
+        let mut estimates_us = vec![near_limit_us(rules); passes];
         for reading in readings {
             estimates_us.push(reading.estimate_us());
             *match reading.finding {
@@ -64,5 +72,24 @@ impl fmt::Display for Tally {
         f.write_str(&given.join(", "))?;
         let seconds = self.median_estimate_us.map(|us| us as f64 / 1e6);
         seconds.map_or(Ok(()), |seconds| write!(f, "; the median estimate is {seconds:.3} s"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_that_were_stopped_count_toward_the_median() {
+        let vouch = Reading {
+            finding: Finding::Valid,
+            time_us: 200_000,
+            ratio_ppm: 1_000_000,
+            probe_ns: 1,
+        };
+        assert_eq!(
+            Tally::of(&Rules::default(), [vouch].into_iter(), 3).to_string(),
+            "1 valid and quick, 3 stopped before its end; the median estimate is 1.400 s"
+        );
     }
 }
