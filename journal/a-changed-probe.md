@@ -66,3 +66,16 @@ advised its own factor as the weight, now says to measure it.
 - So does a machine with another model of processor than the genesis was made on, if the test block is missing or new, and it has no record of its own.
   Its network's other nodes refuse that release, so it stays a minority.
 - A release whose virtual machine is slower on probe and test block alike passes as a slower machine. Blocks then read as they did before.
+
+## The first start after 0.6.0
+
+We looked for anything to compare with. 0.6.0 kept no time of any other fixed work, and an old block's data may be gone. The ledger has the validator's last probe, and that is all.
+
+| | Truth A | Truth B |
+|---|---|---|
+| What happened at the restart | The release has a probe of three times the work | The machine has become three times slower |
+| The old probe, the new one, and all files | The same | The same |
+| What is due | A refusal, or overlong blocks pass | The node runs, since new hardware must silence no one |
+
+A machine that has not booted since its last write is likelier to be A. But a guest is moved, throttled or given a neighbour without a boot, and all of a network's nodes restart
+at once in this upgrade, so a false refusal on shared hosts would halt it. We did not build that.

@@ -26,3 +26,11 @@ The count errs upward: a notarized verdict may never have been served. A rival's
 `nor_does_a_file_that_only_the_others_have_overtaken`, on real processes, showed it.
 
 **Cost.** An operator who runs `reset` first names the number twice. `init --give-up` sets the folder aside itself, so there is no need to.
+
+## A journal that is damaged
+
+A tester (a model that wrote none of the code) flipped one byte in each journal, and five served verdicts were given up with no flag. Recent verdicts are only in the journal, so nothing
+could count them. `last-final` still shows that the node has served a height past the anchor, and that now needs `--give-up unknown`.
+
+We first took the signing record's lock as such a sign too. But then every wiped node needs the flag if its lock is one view past the anchor, which is usual, and an operator
+learns to give it blindly. The anchor's own folder is exempt, since `genesis --continue` has asked already.

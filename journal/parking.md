@@ -99,3 +99,12 @@ All were accepted.
   [Tries at a store](tries-at-a-store.md) has the figures.
 - A handover waits for up to five minutes if a leaver has a plain report on a parked block.
 - One liar can still force one rejection, if it objects to a block whose sample has the data and the store then fails.
+
+## The store that was dead for two minutes
+
+That scenario was cut to one minute after it broke P5, which it should not have been. It has two minutes again, and a test runs it. The door's throttle, which came later, had
+brought it from 102.7 to 60.1 s. With that day's changes to the planner its own seed takes 55.7 s, and seeds 1 to 4 take 53.5 to 61.3 s. So there is no slack, and one of five is late.
+
+We guessed that the many who had claimed `no-data` all ran the same blocks first, and had each begin where it stands nearest the front. That gained nothing (59.9 and 61.8 s, against
+59.9 and 61.3): only about 30 honest validators have claimed on each block. The time goes into the backlog itself. Its 1,000 blocks take about 90 readings each, where 41 would do, although the
+skip list names nearly all the liars. The lanes are then full for 40 s.

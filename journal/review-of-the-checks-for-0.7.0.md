@@ -27,6 +27,21 @@ The first seven concern good blocks on a store that is slow or jams. They are in
 | `released.rs` | For such a verdict it does not look at the alarm | No. The ledger's own test does |
 | The fault simulation's wait for an election, which is new | Any report on any block that someone lacked renewed it, without end | Yes. It takes a leaver's report, and ends after ten minutes |
 
+## Restored since
+
+This part is by the model that restored them, and not by the tester.
+
+| Check | Now |
+|---|---|
+| Both audits | They leave the vouching liars out of those who could refuse a block |
+| The fault simulation | A withheld block has a minute to get a verdict, wait visibly or lapse, and that covers its dispute |
+| `dead-store`, `false-no-data`, `withheld-data` | Tests run all three, and the first has its two minutes |
+| `absences.rs` | It is back, and requires every block to come, also on a shared line after a restart |
+| `counted` for a block; the alarm in `released.rs` | Both are required |
+| Limits of slow stores | A burst gets twice its work and 2 s. Only the two stores that had no limit in 0.6.0 keep their 2 s behind a backlog. The quick shard and the proof of overload are back, the latter from 60 s on |
+| A fetch that hangs under a lock | Still expected to fail, but all cases run, and both tests have bounds again |
+| Not restored | `NarrowLine(2)` within 540 s. Good blocks behind missing ones within 30 s, which is the door's time between trials. The clock of `a_silent_producer…`: the planner's part is in `a_shard_whose_store_hangs_delays_no_other` |
+
 ## The audits and missing data
 
 Both excuse only the time in which no quorum could get a block's data, and none once its dispute is open. P7 is stricter, since a valid withheld block now counts as good.

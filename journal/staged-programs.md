@@ -69,3 +69,9 @@ ran all stories once against such a build. They passed, with a pause of 1.01 s, 
 
 After the three days, liars who signal and stay away halt the log until a quorum of honest nodes has the program. In the
 story `liars` it went on 1.2 s after the last one was staged. There is no way back from a broken release but a mended one.
+
+## A newcomer at a switch
+
+Only a node with a seat had a fence. A tester (a model that wrote none of the code) elected a newcomer after a switch: it fetched the next release's batches, executed them with the old
+ledger, and stopped at each start with "computes another result". Now the search for a seat ends at a handover that names a later release, and the process executes its staged program.
+The story `newcomer` of `lab.staging` runs it.

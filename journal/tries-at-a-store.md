@@ -36,3 +36,25 @@ The last two lose work: so many fetches share the line that their blocks lapse b
 A fetch that hangs under a lock of its source is the other loss. Each of its tries holds up all others. They wait 32 s in
 the first case of `tests/blocking.rs`, or 65 s if the client blocks its threads. On a distant store they wait up to 122 s, or
 909 s.
+
+## Later changes
+
+**The trial goes to the newest block.** A tester (a model that wrote none of the code) had a store lose 24 blocks. Each trial of 30 s went to the oldest at the door, which was
+lost too, and good blocks waited 82 to 112 s. They now keep their minute.
+
+**Rests end when they serve no one.** Four requests that share a line for 32 s look like a jam: three run out, and the fourth then succeeds. Once the planner asked for all four
+at once, the blamed one waited 101 s beside an idle source. Each row below is one change from that state. The jams' columns have the worst of their cases, with a client that
+blocks and with one that does not.
+
+| Change | That burst, over its limit | Small jams | A distant store's jam | A line for 2 a second | A store of 25 s, 4 blocks a second |
+|---|---|---|---|---|---|
+| None | 29 s | 65, 32 s | 898, 122 s | 639 s | 168 s |
+| A jammer rests 30 s | 2 s | 127, 44 s | 916, 122 s | 651 s | 168 s |
+| Its first offence is free | 8 s | 262, 61 s | 697, 345 s | 650 s | 168 s |
+| It rests only while new blocks come | 2 s | 84, 32 s | 898, 122 s | 639 s | 168 s |
+| First tries need a place too, once one has run out | 29 s | 65, 32 s | 935, 124 s | 695 s | 168 s |
+| The door stays open for 10 s after an acceptance | 29 s | 65, 32 s | 898, 122 s | 870 s | 136 s |
+| **A rest ends once no fetch is under way, or 10 s later for a jammer** | None | 65, 33 s | 603, 122 s | 635 s | 168 s |
+
+So K8 and K9 stand. Every rule that helps one store costs another, since a node cannot see whether a request is making progress. A source that reported its bytes would end that guess,
+and K64 too.
