@@ -620,6 +620,7 @@
 ### Reviews
 
 - 2027-01-08 [Review of the courier, the record's handovers and the leavers](review-of-the-courier.md)
+- 2027-01-10 [An hour against 0.7.0's history, data and edges](an-hour-against-0.7.0.md)
 
 ### Replaced since
 
@@ -649,6 +650,7 @@
 - 2027-01-09 [A first start of all validators had no hold](first-start-is-held.md)
 - 2027-01-09 [A first start gave its witness only 3 s](hold-at-a-first-start.md)
 - 2027-01-09 [Witnesses that hold no real certificate](witnesses-of-drafts.md)
+- 2027-01-10 [Terms of two views](terms-of-two-views.md)
 
 ### Fixes that were undone
 
@@ -798,6 +800,7 @@
 - 2027-01-10 [An index of motions in each handover](an-index-of-motions.md)
 - 2027-01-10 [Numbers beyond what a double holds](numbers-beyond-doubles.md)
 - 2027-01-10 [A simulation's nodes pay once for each pairing](one-pairing-for-all-nodes.md)
+- 2027-01-10 [One statement for a block: parent, data and code](one-statement-for-a-block.md)
 
 ### Bugs
 
@@ -896,6 +899,7 @@
 - 2027-01-08 [Lines in the simulator](lines-in-the-simulator.md)
 - 2027-01-08 [Scenarios and audits for a set that changes](scenarios-that-resize.md)
 - 2027-01-08 [Sharing cores in the simulator](sharing-cores-in-the-simulator.md)
+- 2027-01-10 [An attack that fits the bench](an-attack-that-fits-the-bench.md)
 - 2027-01-10 [Outages in a run's report](outages-in-a-run-s-report.md)
 
 ### Bugs
@@ -922,6 +926,7 @@
 - 2027-01-09 [What the fixes cost on the main job](cost-of-the-fixes-for-0.6.0.md)
 - 2027-01-09 [The last runs before 0.6.0](last-runs-for-0.6.0.md)
 - 2027-01-09 [What the fixes of 0.6.0 cost on 900 processes](what-0.6.0-cost.md)
+- 2027-01-10 [Where the time goes at full size](where-the-time-goes.md)
 
 ### Replaced since
 

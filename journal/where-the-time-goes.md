@@ -94,3 +94,8 @@ At 6,000 entries a height and 42 a block, that is 210 blocks a second before any
 - An ordinary block's last tenth was asked late (0.41 s), queued (0.36 s) and ran on machines 1.7 times as slow (0.37 s), in about equal parts.
 
 So the order of work is how they coordinate, first: fewer signatures and bytes in the log, shorter heights, and asking a dispute's machines sooner. Only then does the tail matter.
+
+## After sheets, windows and early reports
+
+**The question.** 150 real validators on one idle host now meet the target. Do 1,023, whose batches have seven times the signatures and whose disputes need seven times the reports? If not, which phase is left?
+And does a real `world-outage` wait where the simulated one does? One host cannot hold either, for the reason above. We use the same 120 machines, seed and share as before, so that the tables compare, and run both scenarios on one loan.
