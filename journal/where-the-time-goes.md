@@ -99,3 +99,117 @@ So the order of work is how they coordinate, first: fewer signatures and bytes i
 
 **The question.** 150 real validators on one idle host now meet the target. Do 1,023, whose batches have seven times the signatures and whose disputes need seven times the reports? If not, which phase is left?
 And does a real `world-outage` wait where the simulated one does? One host cannot hold either, for the reason above. We use the same 120 machines, seed and share as before, so that the tables compare, and run both scenarios on one loan.
+
+One run of each at `8d0c64c8`. P1 to P7 held in both, and all 26 and all 40 bad blocks were punished. The median host was 55% and 53% busy, and the busiest 88% and 77%.
+
+| p99, disputed / undisputed | Before | Now | Goal |
+|---|---|---|---|
+| `world-storm`, 60 s, seed 9201 | 43.3 / 42.8 s | 7.7 / 6.7 s | 5 / 2.5 s |
+| `world-outage`, 90 s, seed 9202 | Not run | 44.1 / 43.1 s | 8 / 6 s |
+
+### The storm
+
+Disputed blocks, 41 traced: waits of 5.02 / 7.63 s, limits of 0.68 / 2.08 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 1.01 / 3.02 | 1.10 / 3.09 | 1.54 / 4.55 |
+| It is asked to run it | 990 | 1.98 / 3.75 | 2.40 / 5.79 | 3.25 / 6.13 |
+| It has the data | 990 | 2.14 / 3.92 | 2.57 / 5.97 | 3.30 / 6.40 |
+| A lane begins | 982 | 2.15 / 3.92 | 2.67 / 6.02 | 3.96 / 6.50 |
+| The lane answers | 852 | 2.34 / 4.68 | 3.21 / 5.42 | 4.54 / 7.50 |
+| It sees its answer in the log | 644 | 3.14 / 5.66 | 3.55 / 5.82 | 4.03 / 6.04 |
+| It sees the class | 993 | 2.97 / 5.77 | 3.05 / 5.84 | 3.51 / 6.14 |
+| It sees the dispute | 993 | 2.97 / 5.77 | 3.05 / 5.84 | 3.51 / 6.14 |
+| It reports | 848 | 2.71 / 4.75 | 3.24 / 5.78 | 4.54 / 7.50 |
+| It sees its report in the log | 660 | 3.40 / 5.77 | 3.88 / 5.93 | 4.09 / 6.59 |
+| It sees the verdict in the log | 993 | 4.50 / 7.24 | 4.62 / 7.32 | 5.10 / 7.93 |
+| The client has the verdict | | | | 5.02 / 7.63 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 1.24 | 1.26 |
+| Waiting to be asked | 0.83 | 1.24 |
+| Fetching data | 0.15 | 0.17 |
+| Waiting for a lane | 0.02 | 0.14 |
+| Running, or sharing its lane | 0.27 | 0.65 |
+| Waiting to be allowed to report, or running on | 0.21 | 0.16 |
+| Done, and waiting for others | 0.60 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.88 | 1.60 |
+
+Undisputed blocks, 187 traced: waits of 4.14 / 7.31 s, limits of 0.70 / 1.27 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 1.41 / 4.24 | 1.46 / 4.31 | 2.09 / 6.21 |
+| It is asked to run it | 45 | 1.45 / 4.24 | 1.82 / 5.37 | 2.48 / 5.42 |
+| It has the data | 45 | 1.59 / 4.44 | 1.99 / 5.54 | 2.68 / 5.68 |
+| A lane begins | 45 | 1.64 / 4.44 | 2.16 / 5.54 | 2.72 / 6.03 |
+| The lane answers | 45 | 1.78 / 4.70 | 2.34 / 5.20 | 3.00 / 6.20 |
+| It sees its answer in the log | 30 | 2.59 / 5.60 | 2.74 / 5.75 | 2.88 / 5.87 |
+| It sees the verdict in the log | 993 | 3.54 / 6.80 | 3.61 / 6.87 | 4.07 / 7.66 |
+| The client has the verdict | | | | 4.14 / 7.31 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 1.69 | 1.73 |
+| Waiting to be asked | 0.09 | 0.55 |
+| Fetching data | 0.15 | 0.18 |
+| Waiting for a lane | 0.04 | 0.14 |
+| Running, or sharing its lane | 0.13 | 0.30 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 0.48 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.97 | 1.72 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 48.9 | 80.8 | 89.6 |
+| A core, beside the lanes | 15.5 | 17.6 | 23.7 |
+| The uplink sending | 2.5 | 4.7 | 6.6 |
+| The disk syncing | 1.7 | 2.5 | 5.7 |
+
+**All 250 blocks a second are carried now, and machines still mostly wait for each other.** The answer to the first question is no: what 150 validators do in 2.3 s takes 1,023 nearly three times as long.
+A height takes 470 ms: pause 169, travel 81, vote 151 and quorum 121. A node's loop ran for 138 ms a second and lacked a core for another 144, so part of that is our hosts'. The median block needs about eight heights where four would do:
+
+- It waits 1.4 s to be logged, and the slowest 4.2 s. The alarm `overloaded` was raised, so the door was shut at times, though the mean lane was half idle.
+- An answer is seen in the log 0.8 s after the lane gave it.
+- A block's last tenth are stand-ins, who are asked 0.55 s late, on machines 1.7 times as slow.
+- A dispute's verdict comes 1.3 s after 90% have reported.
+
+### The outage
+
+The fastest 245 validators are cut off from 30 s to 70 s.
+
+Undisputed blocks, 196 traced: waits of 8.33 / 43.73 s, limits of 0.69 / 1.15 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 969 | 2.70 / 41.32 | 3.29 / 41.43 | 5.29 / 56.96 |
+| It is asked to run it | 59 | 2.91 / 41.31 | 4.56 / 41.90 | 6.64 / 52.06 |
+| It has the data | 58 | 3.11 / 41.48 | 4.71 / 42.11 | 6.88 / 52.18 |
+| A lane begins | 58 | 3.51 / 41.68 | 5.23 / 42.37 | 7.04 / 50.40 |
+| The lane answers | 57 | 3.64 / 41.98 | 5.42 / 42.52 | 7.31 / 50.53 |
+| It sees its answer in the log | 42 | 5.04 / 42.77 | 6.03 / 42.86 | 6.45 / 42.90 |
+| It sees the verdict in the log | 969 | 7.45 / 43.32 | 7.99 / 69.53 | 13.57 / 88.65 |
+| The client has the verdict | | | | 8.33 / 43.73 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 13.07 | 13.20 |
+| Waiting to be asked | 0.18 | 0.64 |
+| Fetching data | 0.16 | 0.18 |
+| Waiting for a lane | 0.33 | 1.20 |
+| Running, or sharing its lane | 0.15 | 0.29 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 1.15 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 1.11 | 1.88 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 47.7 | 88.1 | 93.9 |
+| A core, beside the lanes | 14.6 | 16.7 | 25.7 |
+| The uplink sending | 2.6 | 5.0 | 7.9 |
+| The disk syncing | 1.1 | 1.5 | 2.7 |
+
+**Nearly all of the wait is at the door, while the mean lane is 48% busy.** A block cost 61 runs against the storm's 48, and a height took 660 ms. The network delivered about 160 verdicts a second, and did so for 20 s after the heal too,
+since the returned validators were still catching up. The simulator had expected about 15 s, so the answer to the second question is no as well.
