@@ -1,6 +1,6 @@
 //! The commands of test networks, which a chain can leave out of its program.
 
-use crate::exit::Unavailable;
+use crate::{Executor, exit::Unavailable, worker::is_built_in};
 use lattice_testnet::{commands, run, sim, sweep, validator};
 use std::process::ExitCode;
 
@@ -20,7 +20,16 @@ pub enum Command {
     TestValidator(validator::Args),
 }
 
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+const OWN_EXECUTOR_UNUSED: &str = "note: this command does not use this program's executor or data \
+    source. It runs Lattice's built-in workloads, so its result says nothing about either. Try them \
+    with `check-executor`.";
+
+pub fn run<E: Executor>(command: Command) -> anyhow::Result<ExitCode> {
+    let is_misleading = !is_built_in::<E>()
+        && matches!(command, Command::Run(_) | Command::Sim(_) | Command::Sweep(_));
+    // Before a wait of minutes, and again beside the line that says that all promises held.
+    let warn = || is_misleading.then(|| eprintln!("{OWN_EXECUTOR_UNUSED}"));
+    warn();
     let outcome = match command {
         Command::Run(args) => run::run(args),
         Command::Sim(args) => sim::run(args),
@@ -29,7 +38,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Audit(args) => commands::audit(args),
         Command::TestValidator(args) => validator::run(args),
     };
-    outcome.map_err(|error| match error.is::<run::StartError>() {
+    outcome.inspect(|_| _ = warn()).map_err(|error| match error.is::<run::StartError>() {
         true => Unavailable(format!("{error:#}")).into(),
         false => error,
     })

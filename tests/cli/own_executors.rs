@@ -54,6 +54,20 @@ fn sound_executors_pass() {
 }
 
 #[test]
+#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
+fn a_test_network_says_that_it_leaves_out_the_programs_executor() {
+    for (program, notes) in [(program("own_chain"), 2), (LATTICE.into(), 0)] {
+        let folder = Folder::new();
+        let mut command = Command::new(program);
+        command.args(["sim", "small", "--duration", "6s"]).current_dir(&folder.0);
+        let output = command.output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{said}");
+        assert_eq!(said.matches("does not use this program's executor").count(), notes, "{said}");
+    }
+}
+
+#[test]
 fn the_built_in_executor_passes() {
     Folder::new().says("check-executor", 0, "ok     results the test block gives abc5af57");
 }
