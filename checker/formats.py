@@ -119,6 +119,11 @@ def block_digest(block: Json) -> str:
     return sha256(block_bytes(block)).hex()
 
 
+def statement(verdict: Json) -> bytes:
+    """Its block's. It is empty before protocol 7."""
+    return bytes.fromhex(verdict.get("extension", "")).partition(b"\0")[2]
+
+
 def reference_bytes(block: Json) -> bytes:
     return struct.pack(">HI", *place(block)) + raw(block["digest"])
 

@@ -72,6 +72,13 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify(VECTORS["genesis"], verdict | edit)
 
+    def test_a_verdict_says_what_was_judged(self) -> None:
+        verdict = VECTORS["verdict_with_its_statement"]
+        client.verify(VECTORS["genesis"], verdict)
+        self.assertEqual(client.block_of(verdict), VECTORS["block"]["json"]["message"])
+        for earlier_or_later in ("verdict", "verdict_of_a_later_protocol"):
+            self.assertIsNone(client.block_of(VECTORS[earlier_or_later]))
+
     def test_the_quorum_follows_seats_that_are_added_and_vacated(self) -> None:
         genesis, resized = VECTORS["genesis"], VECTORS["resized"]
         era = client.first_era(genesis)

@@ -11,6 +11,7 @@ CHECKS = {
     "handover": ("P2", "each era ends once, with changes that its own quorum signed"),
     "stake-proof": ("P2", "served stakes are those that a final header commits to"),
     "merkle-path": ("P2", "each verdict is under its header's root"),
+    "statement": ("P2", "from protocol 7 on, each verdict carries its block's statement"),
     "same-verdict": ("P2", "one verdict for each block and each sequence"),
     "same-height": ("P2", "one header and one state for each height"),
     "never-lost": ("P2", "a node that has shown a verdict goes on serving it"),

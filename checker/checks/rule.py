@@ -86,6 +86,7 @@ def check(history: History, findings: Findings) -> None:
         _check_sides(history, verdict, findings)
         _check_reason(history, verdict, findings)
     _check_versions(history, findings)
+    _check_statements(history, findings)
     _check_alarm_lists(history, findings)
     _check_acceptance(history, findings)
     _check_counted_once(history, findings)
@@ -124,6 +125,15 @@ def _check_versions(history: History, findings: Findings) -> None:
         flaw = f"{formats.place(verdict)} has the form of protocol {form}, after {protocol} began"
         findings.expect("rule", form >= min(protocol, newest), flaw)
         protocol = max(protocol, form)
+
+
+def _check_statements(history: History, findings: Findings) -> None:
+    is_due = history.genesis["version"] >= 7
+    for verdict in sorted(history.verdicts.values(), key=lambda verdict: verdict["sequence"]):
+        statement = formats.statement(verdict)
+        is_due = is_due or bool(statement)
+        is_sound = not is_due or formats.sha256(statement).hex() == verdict["digest"]
+        findings.expect("statement", is_sound, f"{formats.place(verdict)} lacks its own")
 
 
 def _check_alarm_lists(history: History, findings: Findings) -> None:

@@ -183,6 +183,14 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "another version": lambda s: s.exchanges["read"].answer.pop("penalties"),
         "no proof": lambda s: s.exchanges["read"].answer.pop("proof"),
     },
+    "statement": {
+        "another block's": quorum_signs(
+            3, extension="00" + formats.block_bytes(block(2)["message"]).hex()
+        ),
+        "none after the first": quorum_signs(
+            2, extension="00" + formats.block_bytes(block(2)["message"]).hex()
+        ),
+    },
     "same-verdict": {
         "another closing time": fork(closed_us=4),
         "reordered evidence": fork(reports=REPORTS[::-1]),

@@ -85,7 +85,7 @@ fn note_of(class: Class) -> Note {
 }
 
 /// A verdict keeps no votes, so without a lane's report or a quorum it may not show the `class` by which
-/// it benched. Only then is that noted, since released verifiers recompute no verdict with an extension.
+/// it benched. Only then is that noted.
 pub(crate) fn note_class(rules: &Rules, verdict: &mut Verdict, class: Option<Class>) {
     let Some(class) = class else { return };
     let benched = |it: &Verdict| Vec::from_iter(benchings(rules, it).iter().map(|it| it.validator));

@@ -1,6 +1,8 @@
 //! The forms in which verdicts are served.
 
-use lattice_protocol::{Alarm, Decision, Digest, Penalty, Proof, Reason, ValidatorId, Verdict};
+use lattice_protocol::{
+    Alarm, Block, Decision, Digest, Penalty, Proof, Reason, ValidatorId, Verdict,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +22,10 @@ pub struct VerdictSummary {
     pub slot: u32,
     #[schema(value_type = String)]
     pub digest: Digest,
+    /// What its producer signed. A verdict from before protocol 7 lacks this key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub block: Option<Block>,
     pub decision: Decision,
     /// Null on an acceptance, and on verdicts of protocols 1 and 2.
     #[serde(default)]
@@ -45,6 +51,7 @@ impl From<&Verdict> for VerdictSummary {
             shard: verdict.shard,
             slot: verdict.slot,
             digest: verdict.digest,
+            block: verdict.statement(),
             decision: verdict.decision,
             reason: verdict.reason,
             slashed: verdict.slashed.clone(),

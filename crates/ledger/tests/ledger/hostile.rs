@@ -91,13 +91,13 @@ proptest! {
             let reporters: BTreeSet<_> = reports.iter().map(|report| report.validator).collect();
             prop_assert_eq!(reporters.len(), reports.len());
             prop_assert_eq!(verdict.reason.is_some(), verdict.decision == Decision::Reject);
-            // Released verifiers recompute no verdict with an extension, and check each report as one.
-            if !verdict.extension.is_empty() {
-                let classes = [Note::Short, Note::Bad].map(|note| Extension::default().and(note));
+            let unnoted = Extension::stating(&verdict.statement().expect("it is of protocol 7"));
+            if verdict.extension != unnoted {
+                let classes = [Note::Short, Note::Bad].map(|note| unnoted.clone().and(note));
                 prop_assert!(classes.contains(&verdict.extension));
                 let are_all_plain = verdict.reports.iter().all(|it| !it.reading().is_guarded());
                 prop_assert!(verdict.alarm == Some(Alarm::NoQuorum) || are_all_plain);
-                let bare = Verdict { extension: <_>::default(), ..verdict.clone() };
+                let bare = Verdict { extension: unnoted, ..verdict.clone() };
                 let benched = |it| Vec::from_iter(benchings(&rules, it).iter().map(|it| it.validator));
                 prop_assert_ne!(benched(&verdict), benched(&bare));
             }

@@ -167,6 +167,12 @@ fn closed(
             }
             (votes(progress))
             (figures(&facts))
+            @if let Some(block) = verdict.statement() {
+                p #statement .muted {
+                    "Units " (block.units) " · salt " code { (block.salt) }
+                    " · claimed result " code { (block.result) }
+                }
+            }
             p.muted {
                 "Block " code { (verdict.digest) } " · "
                 a href={"/v1/verdicts/" (shard) "/" (slot)} { "JSON with proof" }

@@ -5,8 +5,8 @@ use crate::{
     succession::{of_a_later_protocol, proof_in, stake_proof, work_proof},
 };
 use lattice_protocol::{
-    Approval, Change, Custody, Digest, Finding, Genesis, Hello, MAX_AMOUNT, Motion, Pass,
-    PassCause, Proposal, Secret, Sheet, Signed, Statement, VoteKind,
+    Approval, Block, Change, Custody, Digest, Extension, Finding, Genesis, Hello, MAX_AMOUNT,
+    Motion, Note, Pass, PassCause, Proposal, Secret, Sheet, Signed, Statement, Verdict, VoteKind,
 };
 use serde_json::{Value, json};
 use std::{fs, path::Path};
@@ -51,7 +51,12 @@ fn vectors() -> Value {
     let staked = Genesis { stakes: vec![1, 20, 300, MAX_AMOUNT], ..committee.genesis().clone() };
     let line = (verdict.block(), report(network, 2, Finding::Valid).message.reading);
     let sheet = secret(2).sign(network, Sheet { validator: 2, front: None, lines: vec![line; 2] });
+    let stating =
+        Verdict { extension: Extension::stating(&block(network).message), ..verdict.clone() };
+    let mut with_statement = json!(stating);
+    with_statement["proof"] = json!(prove(network, &stating, VoteKind::Finalize, &[0, 2, 3]));
     json!({
+        "verdict_with_its_statement": with_statement,
         "sheet": statement(network, sheet),
         "proposal": statement(network, secret(2).sign(network, proposal)),
         "rotation": statement(network, secret(2).sign(network, rotation)),
@@ -94,4 +99,35 @@ fn the_published_vectors_hold() {
     }
     let published: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
     assert_eq!(vectors(), published, "if this is meant, run the test with UPDATE_VECTORS=1");
+}
+
+#[test]
+fn a_verdict_gives_its_own_blocks_statement_whatever_its_notes() {
+    let network = *committee(4).id();
+    let (bare, block) = (dispute(&network), block(&network).message);
+    let with = |extension| Verdict { extension, ..bare.clone() };
+    assert_eq!(bare.statement(), None);
+
+    let noted = with(Extension::stating(&block).and(Note::Grown).and(Note::Bad));
+    assert_eq!(noted.extension.0, [&b"grown bad\0"[..], &block.to_bytes()].concat());
+    assert!(noted.has_grown() && noted.extension.has(Note::Bad) && noted.has_known_rule());
+    assert_eq!(noted.statement(), Some(block));
+
+    let other = with(Extension::stating(&Block { units: block.units + 1, ..block }));
+    assert_eq!(other.statement(), None);
+    let mut longer = noted.clone();
+    longer.extension.0.push(1);
+    assert_eq!((longer.statement(), longer.has_known_rule()), (None, false));
+    let later = with(Extension([&b"later\0"[..], &block.to_bytes()].concat()));
+    assert_eq!((later.statement(), later.has_known_rule()), (Some(block), false));
+}
+
+#[test]
+fn no_bytes_of_a_statement_pass_for_a_note() {
+    let network = *committee(4).id();
+    let mut block = block(&network).message;
+    block.salt.0[..8].copy_from_slice(b"\0 grown ");
+    let extension = Extension::stating(&block);
+    let verdict = Verdict { digest: block.reference().digest, extension, ..dispute(&network) };
+    assert_eq!((verdict.statement(), verdict.has_grown()), (Some(block), false));
 }
