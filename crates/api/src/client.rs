@@ -20,8 +20,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use lattice_protocol::{
-    Block, Digest, Finality, Genesis, Handover, Petition, ProofError, Report, Signed, StakeProof,
-    Succession, ValidatorId, WorkProof, era_of,
+    Digest, Finality, Genesis, Handover, Manifest, Petition, ProofError, Report, Signed,
+    StakeProof, Succession, ValidatorId, WorkProof, era_of,
 };
 use pools::Pools;
 use reqwest::{RequestBuilder, Response, StatusCode, header::HeaderValue};
@@ -207,8 +207,13 @@ impl Client {
     }
 
     /// Returns once the answer is final, or as pending after a few seconds.
-    pub async fn submit_block(&self, block: &Signed<Block>) -> Result<Receipt, ClientError> {
-        self.json(self.post("/v1/blocks").json(block)).await
+    /// It takes a [`Manifest`], or a `Block` that has no parts.
+    pub async fn submit_block(
+        &self,
+        block: &Signed<impl Into<Manifest> + Copy>,
+    ) -> Result<Receipt, ClientError> {
+        let block = Signed { message: block.message.into(), signature: block.signature };
+        self.json(self.post("/v1/blocks").json(&block)).await
     }
 
     /// Returns once the answer is final, or as pending after a few seconds.

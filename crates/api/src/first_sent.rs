@@ -2,7 +2,7 @@
 //! sent the block to knows it.
 
 use crate::recent::push_bounded;
-use lattice_protocol::{Block, BlockRef, Signed};
+use lattice_protocol::{BlockRef, Manifest, Signed};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Instant,
@@ -17,13 +17,13 @@ pub struct FirstSent(BTreeMap<u16, Shard>);
 #[derive(Default)]
 struct Shard {
     /// The one that its client has left alone for longest is first.
-    unlogged: VecDeque<(Signed<Block>, Instant)>,
+    unlogged: VecDeque<(Signed<Manifest>, Instant)>,
     /// Each logged block's slot and wait.
     waits_us: VecDeque<(u32, u64)>,
 }
 
 impl FirstSent {
-    pub fn note_sent(&mut self, block: Signed<Block>, now: Instant) {
+    pub fn note_sent(&mut self, block: Signed<Manifest>, now: Instant) {
         let shard = self.0.entry(block.message.shard).or_default();
         let first = shard.take(block.message.reference()).unwrap_or(now);
         push_bounded(&mut shard.unlogged, (block, first), PER_SHARD);
@@ -43,14 +43,14 @@ impl FirstSent {
     }
 
     /// Those that were not seen being logged. Some never can be, and a snapshot may hide others.
-    pub fn unlogged(&self) -> Vec<(Signed<Block>, Instant)> {
+    pub fn unlogged(&self) -> Vec<(Signed<Manifest>, Instant)> {
         self.0.values().flat_map(|shard| &shard.unlogged).copied().collect()
     }
 }
 
 impl Shard {
     fn take(&mut self, block: BlockRef) -> Option<Instant> {
-        let is_it = |it: &Block| it.slot == block.slot && it.reference() == block;
+        let is_it = |it: &Manifest| it.slot == block.slot && it.reference() == block;
         let place = self.unlogged.iter().position(|(it, _)| is_it(&it.message))?;
         self.unlogged.remove(place).map(|(_, first)| first)
     }
@@ -62,9 +62,9 @@ mod tests {
     use lattice_protocol::{Digest, HexBytes, Secret};
     use std::time::Duration;
 
-    fn block(shard: u16, slot: u32) -> Signed<Block> {
+    fn block(shard: u16, slot: u32) -> Signed<Manifest> {
         let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
-        let block = Block { shard, slot, units: 1, salt, result };
+        let block = Manifest { shard, slot, units: 1, salt, result, parent: None };
         Secret::test_producer(0, shard).sign(&Digest::default(), block)
     }
 

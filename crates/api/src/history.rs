@@ -384,7 +384,7 @@ impl Proved {
     fn is_undecided(&self, shard: u16, slot: u32) -> bool {
         let Some(ledger) = &self.ledger else { return false };
         let (units, salt, result, signature) = <_>::default();
-        let message = Block { shard, slot, units, salt, result };
+        let message = Block { shard, slot, units, salt, result }.into();
         let admissibility = ledger.admissibility(&Entry::Block(Signed { message, signature }));
         let is_used = matches!(
             admissibility,

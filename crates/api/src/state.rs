@@ -25,7 +25,7 @@ use lattice_execution::LaneStats;
 use lattice_ledger::{Effects, OpenBlock};
 use lattice_node::{Applied, Handle, Wait};
 use lattice_protocol::{
-    Block, BlockRef, Entry, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
+    BlockRef, Entry, Manifest, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
 };
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -232,7 +232,7 @@ impl Shared {
     pub(crate) fn is_by_producer_at(
         &self,
         history: &History,
-        block: &Signed<Block>,
+        block: &Signed<Manifest>,
         logged_us: u64,
     ) -> Result<bool, ErrorBody> {
         let succession = history.succession();
@@ -274,14 +274,14 @@ impl Shared {
     }
 
     /// The blocks that were sent to this node and may yet be logged, each with its wait so far.
-    pub fn unlogged(&self, history: &History) -> Vec<(Block, Duration)> {
+    pub fn unlogged(&self, history: &History) -> Vec<(Manifest, Duration)> {
         let mut sent = lock(&self.first_sent).unlogged();
         sent.retain(|(block, _)| history.ledger().admissibility(&Entry::Block(*block)).may_count());
         sent.into_iter().map(|(block, first)| (block.message, first.elapsed())).collect()
     }
 
     /// The block is rightly signed, and not known to be logged.
-    pub(crate) fn note_sent(&self, block: Signed<Block>) {
+    pub(crate) fn note_sent(&self, block: Signed<Manifest>) {
         lock(&self.first_sent).note_sent(block, Instant::now());
     }
 

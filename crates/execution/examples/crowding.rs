@@ -37,7 +37,7 @@ fn block(mut executor: impl Executor) -> Block {
 fn agenda(block: Block, probe: Log2) -> Agenda {
     let (block, depth_us) = (Block { slot: rand::random(), ..block }, Rules::default().overrun_us);
     let duty = Duty {
-        block,
+        block: block.into(),
         reference: block.reference(),
         kind: DutyKind::Check,
         priority: Priority::Seated,

@@ -99,7 +99,7 @@ fn block(
 fn estimate_s(lane: &mut impl Runner, block: Block, probe_s: f64) -> f64 {
     let (probe, depth_us) = (Log2::of((probe_s * 1e9) as u64), Rules::default().check_limit_us);
     let duty = Duty {
-        block,
+        block: block.into(),
         reference: block.reference(),
         kind: DutyKind::Check,
         priority: Priority::Seated,

@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use lattice_ledger::{Admissibility, Refusal};
-use lattice_protocol::{Block, BlockRef, Entry, Signed};
+use lattice_protocol::{BlockRef, Entry, Manifest, Signed};
 use lattice_testnet::{
     plan::{Plan as Script, PlannedBlock},
     sim,
@@ -28,13 +28,13 @@ pub struct Made {
 }
 
 struct Unlogged {
-    block: Signed<Block>,
+    block: Signed<Manifest>,
     made_at: Millis,
     send_at: Millis,
 }
 
 impl Unlogged {
-    fn new(keys: &Keys, block: Block, now: Millis) -> Self {
+    fn new(keys: &Keys, block: Manifest, now: Millis) -> Self {
         let first = keys.producers.get(usize::from(block.shard)).cloned();
         let block =
             first.unwrap_or_else(|| keys.next_producer(block.shard)).sign(keys.network(), block);
@@ -84,7 +84,7 @@ impl Clients {
                 tracing::debug!(ms = now, ?planned, "made");
                 let is_withheld = self.script.is_withheld(&planned);
                 self.made.push(Made { block: block.reference(), at: now, kind, is_withheld });
-                self.unlogged.push(Unlogged::new(keys, block, now));
+                self.unlogged.push(Unlogged::new(keys, block.into(), now));
             }
         }
         let send = |unlogged: &mut Unlogged| {
@@ -101,7 +101,7 @@ impl Clients {
             let planned = self.script.block(made.block.shard, made.block.slot);
             let block = sim::block(planned.expect("a planned block"), &self.script);
             made.at = now;
-            self.unlogged.push(Unlogged::new(keys, block, now));
+            self.unlogged.push(Unlogged::new(keys, block.into(), now));
         }
     }
 

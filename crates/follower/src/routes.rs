@@ -22,7 +22,7 @@ use lattice_api::{
     no_such_path, proved_router,
     wire::{ErrorBody, ErrorCode, HealthReport, Progress, Status, Step},
 };
-use lattice_protocol::{Approval, Arrival, Block, Entry, Motion, Petition, Proposal, Report};
+use lattice_protocol::{Approval, Arrival, Entry, Manifest, Motion, Petition, Proposal, Report};
 use std::sync::Arc;
 
 const MOST_CONNECTIONS: u64 = 16_384;
@@ -50,7 +50,7 @@ pub fn capacity(descriptors: u64) -> Capacity {
 /// All of a follower's API, for [`lattice_api::serve_within`].
 pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
     let own = Router::new()
-        .route("/v1/blocks", entry(Entry::Block, Block::reference).get(unproved))
+        .route("/v1/blocks", entry(Entry::Block, Manifest::reference).get(unproved))
         .route("/v1/reports", entry(Entry::Report, |it: &Report| it.block).get(unproved))
         .route("/v1/motions", petition(Petition::Motion, Motion::id).get(unproved))
         .route("/v1/proposals", petition(Petition::from, |it: &Proposal| it.motion.id()))

@@ -12,8 +12,9 @@ use std::collections::{BTreeMap, HashMap};
 
 /// In any network. It fits a proposal, and a page of history beside the shorter batches before it.
 pub const MAX_BODY_BYTES: usize = 768 << 10;
-/// A block whose numbers are the largest.
-const LONGEST_ENTRY_BYTES: usize = 147;
+/// A block without parts, whose numbers are the largest.
+const LONGEST_ENTRY_BYTES: usize = 148;
+const LONGEST_PARENT_BYTES: usize = 69;
 /// The most petitions, the beacon and the skipped validators.
 const MOST_OTHER_BYTES: usize = 32 << 10;
 /// A line of a sheet whose numbers are the largest, and its block in the table.
@@ -245,7 +246,10 @@ impl Body {
 
     /// So a batch's bytes are bounded by its entries, and those by the shards and the validators.
     pub fn is_padded(&self) -> bool {
-        let needed = self.signatures() * LONGEST_ENTRY_BYTES + self.vouches() * LONGEST_LINE_BYTES;
+        let is_linked = |it: &&Entry| matches!(it, Entry::Block(it) if it.message.parent.is_some());
+        let needed = self.signatures() * LONGEST_ENTRY_BYTES
+            + self.entries.iter().filter(is_linked).count() * LONGEST_PARENT_BYTES
+            + self.vouches() * LONGEST_LINE_BYTES;
         self.encoded_bytes > needed + MOST_OTHER_BYTES
     }
 

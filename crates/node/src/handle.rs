@@ -11,7 +11,7 @@ use inbox::Inbox;
 use lattice_ledger::{Admissibility, Denial, Effects, Ledger};
 use lattice_link::Mismatch;
 use lattice_protocol::{
-    Block, Committee, Entry, Finality, Header, Petition, Signed, StakeProof, ValidatorId,
+    Committee, Entry, Finality, Header, Manifest, Petition, Signed, StakeProof, ValidatorId,
 };
 use lattice_store::{Archive, StoredSuccession};
 use serde::{Deserialize, Serialize};
@@ -327,7 +327,7 @@ impl Handle {
 
     /// Keeps a place in line for a block whose client is told to come back, if it is rightly signed.
     /// Returns whether it is.
-    pub fn keep_in_line(&self, block: Signed<Block>) -> bool {
+    pub fn keep_in_line(&self, block: Signed<Manifest>) -> bool {
         let entry = Entry::Block(block);
         let is_signed = self.succession().current().verify_entry(&entry).is_ok();
         if is_signed {

@@ -6,7 +6,7 @@
 
 use crate::timers::{LINE_ASKED_WITHIN, LINE_TOLD_AFTER, LINE_TOLD_EVERY};
 use lattice_ledger::{Ledger, OWN_PLACES, SlotRisk};
-use lattice_protocol::{Block, Entry, Signed, ValidatorId};
+use lattice_protocol::{Entry, Manifest, Signed, ValidatorId};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +24,7 @@ const OLDEST_TOLD: usize = 1024;
 const MAX_PER_MESSAGE: usize = 1024;
 
 struct Waiting {
-    block: Signed<Block>,
+    block: Signed<Manifest>,
     since: Instant,
     /// When its client last sent it.
     asked: Instant,
@@ -49,8 +49,8 @@ pub struct WaitingBlocks {
 
 impl WaitingBlocks {
     /// Another block for the same slot takes the place of the first.
-    pub fn join(&mut self, block: Signed<Block>, settled: &Ledger, now: Instant) {
-        let Block { shard, slot, .. } = block.message;
+    pub fn join(&mut self, block: Signed<Manifest>, settled: &Ledger, now: Instant) {
+        let Manifest { shard, slot, .. } = block.message;
         let line = self.by_shard.entry(shard).or_default();
         if let Some(waiting) = line.iter_mut().find(|it| it.slot() == slot) {
             (waiting.block, waiting.asked) = (block, now);
@@ -89,7 +89,7 @@ impl WaitingBlocks {
         leader: ValidatorId,
         ledger: &Ledger,
         now: Instant,
-    ) -> Vec<(Signed<Block>, u64)> {
+    ) -> Vec<(Signed<Manifest>, u64)> {
         let is_unlogged =
             |it: &&mut Waiting| ledger.admissibility(&Entry::Block(it.block)).may_count();
         let (mut at_risk, mut oldest, mut asked) = (Vec::new(), Vec::new(), Vec::new());

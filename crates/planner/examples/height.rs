@@ -90,7 +90,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let block =
                 Block { shard, slot, units: 1, salt: <_>::default(), result: <_>::default() };
             let block = producers[usize::from(shard)].sign(network, block);
-            alone.push((shard % validators, Entry::Block(block)));
+            alone.push((shard % validators, Entry::Block(block.into())));
         }
 
         let pool = || {

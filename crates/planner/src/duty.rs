@@ -2,12 +2,12 @@
 
 use crate::task::{DutyKind, Priority};
 use lattice_ledger::{Band, Class};
-use lattice_protocol::{Block, BlockRef, Reading, Rules};
+use lattice_protocol::{BlockRef, Manifest, Reading, Rules};
 use lattice_rules::Calibration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Duty {
-    pub block: Block,
+    pub block: Manifest,
     pub reference: BlockRef,
     pub kind: DutyKind,
     pub priority: Priority,

@@ -17,14 +17,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use lattice_ledger::{Admissibility, OpenBlock, Refusal};
-use lattice_protocol::{Block, BlockRef, Entry, Evidence, Report, Signed, Verdict};
+use lattice_protocol::{BlockRef, Entry, Evidence, Manifest, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
 use tokio::time::{Instant, timeout_at};
 
 type Answer = Result<Receipt, ErrorBody>;
 
 /// Submit a block, signed by its shard's producer
-#[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Block>,
+#[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Manifest>,
     responses(
         (status = 200, description = "`counted` or `repeat`: it will get a verdict", body = Receipt),
         (status = 202, description = "`pending`: send it again. With `\"waits_for\": \"data\"` it is in the log, but may lapse", body = Receipt),
@@ -36,7 +36,7 @@ type Answer = Result<Receipt, ErrorBody>;
 pub async fn submit_block(
     State(api): State<Api>,
     _: Query<NoKeys>,
-    Submission(block): Submission<Signed<Block>>,
+    Submission(block): Submission<Signed<Manifest>>,
 ) -> Result<Receipt, ErrorBody> {
     let attempt = async |deadline| {
         let receipt = take_block(&api, block, deadline).await?;
@@ -79,7 +79,7 @@ pub async fn submit_report(
     })
 }
 
-async fn take_block(api: &Api, signed: Signed<Block>, deadline: Instant) -> Answer {
+async fn take_block(api: &Api, signed: Signed<Manifest>, deadline: Instant) -> Answer {
     let (entry, block) = (Entry::Block(signed), signed.message.reference());
     let history = api.growing_history().inspect_err(|error| {
         if error.code == ErrorCode::CatchingUp && api.node.keep_in_line(signed) {

@@ -1,7 +1,7 @@
 //! The forms in which verdicts are served.
 
 use lattice_protocol::{
-    Alarm, Block, Decision, Digest, Penalty, Proof, Reason, ValidatorId, Verdict,
+    Alarm, Decision, Digest, Manifest, Penalty, Proof, Reason, ValidatorId, Verdict,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,7 +25,7 @@ pub struct VerdictSummary {
     /// What its producer signed. A verdict from before protocol 7 lacks this key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
-    pub block: Option<Block>,
+    pub block: Option<Box<Manifest>>,
     pub decision: Decision,
     /// Null on an acceptance, and on verdicts of protocols 1 and 2.
     #[serde(default)]
@@ -51,7 +51,7 @@ impl From<&Verdict> for VerdictSummary {
             shard: verdict.shard,
             slot: verdict.slot,
             digest: verdict.digest,
-            block: verdict.statement(),
+            block: verdict.statement().map(Box::new),
             decision: verdict.decision,
             reason: verdict.reason,
             slashed: verdict.slashed.clone(),

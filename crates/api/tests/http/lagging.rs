@@ -282,7 +282,7 @@ async fn a_block_can_be_read_as_soon_as_it_has_counted() {
     let (stall, mut held) = (Waker::from(Arc::new(Stall)), Vec::new());
     for other in others {
         sent.recv().await;
-        let mut receipt = Box::pin(node.submit(Entry::Block(other)));
+        let mut receipt = Box::pin(node.submit(Entry::Block(other.into())));
         _ = receipt.as_mut().poll(&mut Context::from_waker(&stall));
         held.push(receipt);
     }

@@ -52,7 +52,7 @@ async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywher
     for node in 0..VALIDATORS {
         let served = network.verdict(node, block).await;
         assert_eq!(served.proof.verify(&network.committee, &verdict), Ok(()));
-        assert_eq!(served.verdict.statement(), Some(signed.message));
+        assert_eq!(served.verdict.statement(), Some(signed.message.into()));
         slot_is_held(node).await;
     }
 
@@ -67,7 +67,7 @@ async fn a_block_is_logged_once_and_its_verdict_is_served_with_a_proof_everywher
 
     assert_eq!(client.verdicts(0, 10).await.unwrap().verdicts, std::slice::from_ref(&verdict));
     let summaries = client.verdict_summaries(0, 10).await.unwrap();
-    assert_eq!(summaries.verdicts[0].block, Some(signed.message));
+    assert_eq!(summaries.verdicts[0].block.as_deref(), Some(&signed.message.into()));
     assert_eq!((summaries.verdicts, summaries.next), (vec![VerdictSummary::from(&verdict)], 1));
     let proved = client.proved_verdicts(0, 10).await.unwrap().verdicts;
     assert_eq!(proved[0].proof.verify(&network.committee, &verdict), Ok(()));

@@ -21,7 +21,10 @@ fn unvoted(units: u64) -> Duty {
 }
 
 fn invalid(duty: Duty) -> Duty {
-    Duty { block: lattice_protocol::Block { result: HexBytes([1; 32]), ..duty.block }, ..duty }
+    Duty {
+        block: lattice_protocol::Block { result: HexBytes([1; 32]), ..duty.block.block() }.into(),
+        ..duty
+    }
 }
 
 fn only_report(bench: &mut Bench, duty: Duty) -> Reading {

@@ -187,8 +187,8 @@ fn an_overdue_block_has_its_last_try_once_the_runs_in_its_way_have_ended() {
 }
 
 fn of_shard(shard: u16, duty: Duty) -> Duty {
-    let block = Block { shard, ..duty.block };
-    Duty { block, reference: block.reference(), ..duty }
+    let block = Block { shard, ..duty.block.block() };
+    Duty { block: block.into(), reference: block.reference(), ..duty }
 }
 
 /// The slots that a lane begins, in order, where the blocks of slots under 10 end its worker.

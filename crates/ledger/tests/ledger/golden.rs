@@ -50,7 +50,7 @@ fn lot(parts: &[u32], bound: u32) -> u32 {
 }
 
 /// A block's slot is the height that logs it.
-fn truth(Block { shard, slot, .. }: Block) -> Truth {
+fn truth(Manifest { shard, slot, .. }: Manifest) -> Truth {
     match lot(&[shard.into(), slot], 40) {
         _ if slot == 10 => Truth::Ignored,
         _ if slot == 11 => Truth::Borderline,

@@ -1,6 +1,7 @@
 //! A verdict alone shows whom it benched.
 
 use crate::harness::*;
+use crate::upgrade::released;
 use lattice_frozen::FrozenLedger;
 use lattice_ledger::{Ledger, benchings, may_be_unnoted, uncertain_benchings};
 use lattice_protocol::*;
@@ -134,7 +135,7 @@ fn dispute_of_protocol_5(
             ..Header::default()
         };
         let (beacon, none) = ((header.digest(), Signature::default()), [(); 0].as_slice());
-        let body = (beacon, entries, none, none, none, Signers::default(), false, false);
+        let body = (beacon, released(entries), none, none, none, Signers::default(), false, false);
         let (next, mut replayed) =
             frozen.replay(&header, &postcard::to_stdvec(&body).unwrap()).unwrap();
         (net.ledger, frozen) = (Ledger::from(next.inheritance()), next);

@@ -158,8 +158,7 @@ impl Released {
         };
         let (beacon, packed_reports) =
             ((self.header.digest(), Signature::default()), [(); 0].to_vec());
-        let (packed, skipped) =
-            ((beacon, Vec::from_iter(entries), packed_reports), Signers::default());
+        let (packed, skipped) = ((beacon, released(entries), packed_reports), Signers::default());
         let (readings, is_crowded, puts_off_changes) = ([(); 0].to_vec(), false, false);
         let body = match self.header.version {
             3 => postcard::to_stdvec(&(packed, petitions, skipped)),
@@ -325,4 +324,19 @@ fn known_issue_k3_an_old_lanes_report_for_a_lost_batch_slashes_no_one() {
     let (block, _, objector) = net.disputed(Class::Short);
     let verdicts = net.report_all(&net.unreported(block), block, valid(400).guarded()).verdicts;
     assert!(!verdicts[0].slashed.contains(&objector), "an honest lane is slashed");
+}
+
+/// Encodes as the entries of protocols 3 to 6 did, in which a block had no parts.
+pub fn released(entries: impl IntoIterator<Item = Entry>) -> Vec<impl serde::Serialize> {
+    #[derive(serde::Serialize)]
+    #[serde(untagged)]
+    enum Released {
+        Block(u8, Block, Signature),
+        Other(Entry),
+    }
+    let release = |entry| match entry {
+        Entry::Block(it) => Released::Block(0, it.message.block(), it.signature),
+        other => Released::Other(other),
+    };
+    entries.into_iter().map(release).collect()
 }

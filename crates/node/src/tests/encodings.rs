@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "fd513e331867f489a0b45f7761d6c1a3c531e1ba6f8c47c951240255605361bd"),
+        (6, "900ec831b83df74d0ee627867efe78c059df2ac8f1908b4bead7b075932a916f"),
         "once a version is released, another digest needs another version"
     );
 }

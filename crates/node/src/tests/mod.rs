@@ -44,7 +44,7 @@ static COMMITTEE: LazyLock<Committee> = LazyLock::new(|| {
 
 pub fn block(shard: u16, slot: u32, units: u64) -> Entry {
     let block = Block { shard, slot, units, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
-    Entry::Block(Secret::test_producer(0, shard).sign(COMMITTEE.id(), block))
+    Entry::Block(Secret::test_producer(0, shard).sign(COMMITTEE.id(), block.into()))
 }
 
 fn ledger(now_us: u64, entries: &[Entry]) -> Ledger {

@@ -3,7 +3,7 @@ use crate::{Message, waiting_blocks::WaitingBlocks};
 use lattice_ledger::{Admissibility, Chance, Ledger, Refusal};
 use lattice_planner::{BatchRoom, Planner, Pool};
 use lattice_protocol::{
-    Block, Digest, Entry, Finding, Hello, Reading, Report, Rules, Signed, ValidatorId,
+    Digest, Entry, Finding, Hello, Manifest, Reading, Report, Rules, Signed, ValidatorId,
 };
 use tokio::time::Instant;
 
@@ -60,7 +60,11 @@ fn the_lines_of_many_shards_are_told_in_messages_that_a_link_can_carry() {
     let (mut line, start, empty) = (WaitingBlocks::default(), Instant::now(), Ledger::new(&rules));
     let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
     for (shard, slot) in (0..40).flat_map(|shard| (0..256).map(move |slot| (shard, slot))) {
-        line.join(Signed { message: Block { shard, slot, ..message }, signature }, &empty, start);
+        line.join(
+            Signed { message: Manifest { shard, slot, ..message }, signature },
+            &empty,
+            start,
+        );
     }
     let due = line.due(1, &empty, start + 2 * SECOND);
     assert!((1 << 10..512 << 10).contains(&Message::Waiting(due).encode().len()));
@@ -70,7 +74,7 @@ fn the_lines_of_many_shards_are_told_in_messages_that_a_link_can_carry() {
 /// producer keeps the shard full with 2,000 more. Returns how many blocks are refused for good.
 fn lost_after_an_outage(backlog: u32, slot_of: fn(u32) -> u32) -> usize {
     let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
-    let made = |nth| Signed { message: Block { slot: slot_of(nth), ..message }, signature };
+    let made = |nth| Signed { message: Manifest { slot: slot_of(nth), ..message }, signature };
     let (mut line, mut ledger, start) = (WaitingBlocks::default(), ledger(0, &[]), Instant::now());
     let hello = |validator| Hello { validator, seen_us: 0, probe_ns: 1_000_000 };
     let mut entries =

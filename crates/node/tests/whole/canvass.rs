@@ -60,7 +60,7 @@ async fn verdict_after_a_canvass(finder: Option<usize>) -> (Verdict, usize) {
         let reading = BlockReading { validator, block, reading: VALID };
         Entry::Reading(secret(validator).sign(network, reading))
     });
-    let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK));
+    let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK.into()));
     let objection = report(0, Reading { finding: Finding::Invalid, ..VALID });
     submit_in_turn(&cluster, [vec![logged], vec![objection], readings.collect()]).await;
     pass(42).await;
@@ -95,7 +95,7 @@ async fn a_vouch_whose_sheet_no_leader_takes_is_found_and_logged_alone() {
         let reading = BlockReading { validator, block, reading: VALID };
         Entry::Reading(secret(validator).sign(network, reading))
     });
-    let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK));
+    let logged = Entry::Block(Secret::test_producer(0, BLOCK.shard).sign(network, BLOCK.into()));
     let objection =
         Report { validator: 0, block, reading: Reading { finding: Finding::Invalid, ..VALID } };
     let objection = Entry::Report(secret(0).sign(network, objection));
@@ -170,7 +170,7 @@ async fn liars_who_use_up_the_refusals_for_one_block_leave_another_defended() {
     (0..VALIDATORS.into()).for_each(|node| cluster.start(node, Some(Box::new(needler.clone()))));
 
     let logged =
-        blocks.map(|it| Entry::Block(Secret::test_producer(0, it.shard).sign(network, it)));
+        blocks.map(|it| Entry::Block(Secret::test_producer(0, it.shard).sign(network, it.into())));
     let invalid = Reading { finding: Finding::Invalid, ..VALID };
     let objections = vec![report(19, 0, invalid), report(20, 1, invalid)];
     let readings = (0..VALIDATORS).flat_map(|validator| {

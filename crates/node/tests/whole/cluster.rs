@@ -301,7 +301,7 @@ impl Cluster {
             let block = Block { shard, slot: self.slot, units: 1, salt, result };
             let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
             let node = self.node(0).clone();
-            tokio::spawn(async move { node.submit(Entry::Block(block)).await });
+            tokio::spawn(async move { node.submit(Entry::Block(block.into())).await });
         }
     }
 

@@ -28,7 +28,7 @@ async fn longest_wait(slot_of: fn(u32) -> u32, hops: bool) -> Duration {
             while let nth @ ..BLOCKS = made.fetch_add(1, Relaxed) {
                 let (salt, result, start) = (HexBytes([0; 32]), HexBytes([0; 32]), Instant::now());
                 let block = Block { shard: 0, slot: slot_of(nth), units: 1, salt, result };
-                let entry = Entry::Block(Secret::test_producer(0, 0).sign(&network, block));
+                let entry = Entry::Block(Secret::test_producer(0, 0).sign(&network, block.into()));
                 while !matches!(
                     nodes[node % 4].submit(entry).await,
                     Ok(Admissibility::Admissible | Admissibility::Repeat)
@@ -69,7 +69,7 @@ async fn an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes() {
         let block =
             Block { shard, slot, units: 1, salt: HexBytes([0; 32]), result: HexBytes([0; 32]) };
         let (node, block) = (node.clone(), Secret::test_producer(0, shard).sign(&network, block));
-        async move { node.submit(Entry::Block(block)).await.unwrap() }
+        async move { node.submit(Entry::Block(block.into())).await.unwrap() }
     };
     let alarms = || Vec::from_iter(node.settled().ledger.alarms().iter().map(|it| it.kind));
     let sure = (4..200).flat_map(|shard| [submit(shard, 0), submit(shard, 1)]);
@@ -91,7 +91,9 @@ async fn the_first_height_after_a_restart_of_all_takes_the_blocks_that_waited() 
     cluster.start(0, None);
     let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
     let block = Block { shard: 0, slot: 1, units: 1, salt, result };
-    cluster.node(0).keep_in_line(Secret::test_producer(0, 0).sign(cluster.committee.id(), block));
+    cluster
+        .node(0)
+        .keep_in_line(Secret::test_producer(0, 0).sign(cluster.committee.id(), block.into()));
     pass(10).await;
     let mut heights = cluster.node(0).subscribe();
     let stopped_at = cluster.node(0).stats().view;
@@ -110,7 +112,8 @@ async fn a_client_is_answered_while_datagrams_keep_coming() {
     pass(5).await;
     let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
     let block = Block { shard: 0, slot: 0, units: 1, salt, result };
-    let entry = Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block));
+    let entry =
+        Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block.into()));
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Admissible);
     cluster.flood(0, 500_000);
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Repeat);

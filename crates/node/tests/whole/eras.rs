@@ -477,8 +477,9 @@ async fn a_replaced_producer_logs_nothing_more_and_new_rules_reach_every_ledger(
     assert!((0..4).all(|node| *cluster.node(node).settled().ledger.rules() == rules));
 
     let block = Block { shard: 1, slot: 1, units: 1, salt: <_>::default(), result: <_>::default() };
-    let submit =
-        |key: Secret| cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block)));
+    let submit = |key: Secret| {
+        cluster.node(2).submit(Entry::Block(key.sign(cluster.committee.id(), block.into())))
+    };
     assert_eq!(submit(Secret::test_producer(0, 1)).await, Err(Busy));
     assert_eq!(soon(submit(newcomer(0))).await, Ok(lattice_ledger::Admissibility::Admissible));
 }

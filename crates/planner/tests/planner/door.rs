@@ -195,9 +195,9 @@ fn a_leader_keeps_a_waiting_block_until_its_shard_has_a_place() {
 fn a_forged_waiting_block_names_its_sender_and_takes_no_place() {
     let Full { net, mut pool } = Full::new();
     let forged = Signed { message: block(0, 1), signature: HexBytes([1; 64]) };
-    pool.add_waiting(1, vec![(forged, 50 * SECOND)], 0);
+    pool.add_waiting(1, vec![(forged.into(), 50 * SECOND)], 0);
     pool.add_waiting(2, vec![(signed(block(0, 2)), 0)], 0);
-    let are_signed = |entries: &[Entry], _: &[_]| !entries.contains(&Entry::Block(forged));
+    let are_signed = |entries: &[Entry], _: &[_]| !entries.contains(&Entry::Block(forged.into()));
     let selection = pool.select(&net.net.ledger, &net.planner, BatchRoom::of(9), are_signed);
     assert_eq!(selection.entries, [Entry::Block(signed(block(0, 2)))]);
     assert_eq!(selection.forgers, [1]);

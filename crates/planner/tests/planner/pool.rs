@@ -33,7 +33,7 @@ fn a_batch_takes_one_wanted_entry_for_each_subject() {
 #[test]
 fn a_forger_is_named_and_cannot_crowd_out_the_true_entry() {
     let (mut pool, true_one) = (Pool::default(), entry(0, 1, 2));
-    pool.add(1, vec![Entry::Block(Signed { message: block(0, 1), signature: FORGED })]);
+    pool.add(1, vec![Entry::Block(Signed { message: block(0, 1).into(), signature: FORGED })]);
     pool.add(2, vec![true_one]);
     let selection = select(&mut pool, &Planned::new(4, 1, 1), ROOMY);
     assert_eq!((selection.entries, selection.forgers), (vec![true_one], vec![1]));
@@ -55,7 +55,7 @@ fn with_the_lanes_full_a_shard_gets_only_its_sure_places() {
     let mut net = Planned::new(4, 1, 1);
     let full: Vec<_> = (0..80).map(|nth| entry(nth / 2, u32::from(nth), 1)).collect();
     net.act(|net| net.log(&full[1..]));
-    let has_room = |shard| net.planner.has_room_for(&net.net.ledger, &block(shard, 100));
+    let has_room = |shard| net.planner.has_room_for(&net.net.ledger, &block(shard, 100).into());
     assert_eq!([has_room(0), has_room(1)], [true, false]);
 }
 

@@ -261,7 +261,7 @@ fn a_rescue_puts_no_block_before_the_older_ones_of_a_lane_that_has_a_seat() {
     for _ in 0..16 {
         net.wait(5);
         let duties = net.planner.agenda(&net.net.ledger, on_both.unwrap()).duties;
-        assert_eq!(duties[0].block, blocks[0], "at {} us", net.net.ledger.now_us());
+        assert_eq!(duties[0].block, blocks[0].into(), "at {} us", net.net.ledger.now_us());
     }
 }
 

@@ -1,6 +1,7 @@
 use crate::{block, committee, report, secret, single_changes};
 use lattice_protocol::{
-    BlockReading, Entry, Finding, Hello, Pass, PassCause, Reading, Report, SignatureError, Signed,
+    BlockReading, Entry, Finding, Hello, Manifest, Pass, PassCause, Reading, Report,
+    SignatureError, Signed, Statement,
 };
 
 fn entries(validators: u16) -> [Entry; 6] {
@@ -13,7 +14,7 @@ fn entries(validators: u16) -> [Entry; 6] {
     let Report { validator, block: about, reading } = report(&network, 1, Finding::Valid).message;
     [
         Entry::Reading(secret(1).sign(&network, BlockReading { validator, block: about, reading })),
-        Entry::Block(block(&network)),
+        Entry::Block(block(&network).into()),
         Entry::Report(report(&network, 1, Finding::Valid)),
         Entry::Pass(secret(1).sign(&network, pass)),
         Entry::Pass(
@@ -71,4 +72,23 @@ fn an_estimate_rounds_down_and_saturates() {
     assert_eq!(estimate(1_000, 1_500_000), 666);
     assert_eq!(estimate(u64::MAX, 999_999), u64::MAX);
     assert_eq!(estimate(1, 0), u64::MAX);
+}
+
+#[test]
+fn a_manifest_without_parts_is_its_block_and_a_parent_is_signed_too() {
+    let (committee, block) = (committee(4), block(committee(4).id()));
+    let plain = Signed::<Manifest>::from(block);
+    assert_eq!(plain.message.reference(), block.message.reference());
+    assert_eq!(serde_json::json!(plain), serde_json::json!(block));
+
+    let child = Manifest { slot: 99, parent: Some(plain.message.as_parent()), ..plain.message };
+    assert_eq!(child.to_bytes().len(), 78 + 69);
+    assert_ne!(child.reference(), child.block().reference());
+    for manifest in [plain.message, child] {
+        assert_eq!(serde_json::from_value(serde_json::json!(manifest)).ok(), Some(manifest));
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&manifest).unwrap()), Ok(manifest));
+    }
+    let grafted = Manifest { parent: child.parent, ..plain.message };
+    assert!(committee.verify_entries(&[Entry::Block(plain)]));
+    assert!(!committee.verify_entries(&[Entry::Block(Signed { message: grafted, ..plain })]));
 }

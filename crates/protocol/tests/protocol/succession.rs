@@ -136,7 +136,7 @@ fn a_client_follows_shards_that_come_and_go_and_refuses_a_gap_in_their_numbers()
     let followed = succession(&work_proof().handovers);
     let (committee, network) = (followed.current(), followed.first().id());
     let first = newcomer(9).sign(network, Block { shard: 2, ..block(network).message });
-    assert!(committee.verify_entries(&[Entry::Block(first)]));
+    assert!(committee.verify_entries(&[Entry::Block(first.into())]));
     assert_eq!(*committee.rules(), Rules { shards: 3, ..new_rules() });
     assert_eq!([0, 1, 2].map(|shard| followed.is_retired(shard)), [true, false, false]);
 

@@ -5,7 +5,7 @@ use crate::{
     succession::{of_a_later_protocol, proof_in, stake_proof, work_proof},
 };
 use lattice_protocol::{
-    Approval, Block, Change, Custody, Digest, Extension, Finding, Genesis, Hello, MAX_AMOUNT,
+    Approval, Change, Custody, Digest, Extension, Finding, Genesis, Hello, MAX_AMOUNT, Manifest,
     Motion, Note, Pass, PassCause, Proposal, Secret, Sheet, Signed, Statement, Verdict, VoteKind,
 };
 use serde_json::{Value, json};
@@ -51,8 +51,10 @@ fn vectors() -> Value {
     let staked = Genesis { stakes: vec![1, 20, 300, MAX_AMOUNT], ..committee.genesis().clone() };
     let line = (verdict.block(), report(network, 2, Finding::Valid).message.reading);
     let sheet = secret(2).sign(network, Sheet { validator: 2, front: None, lines: vec![line; 2] });
-    let stating =
-        Verdict { extension: Extension::stating(&block(network).message), ..verdict.clone() };
+    let stating = Verdict {
+        extension: Extension::stating(&block(network).message.into()),
+        ..verdict.clone()
+    };
     let mut with_statement = json!(stating);
     with_statement["proof"] = json!(prove(network, &stating, VoteKind::Finalize, &[0, 2, 3]));
     json!({
@@ -104,7 +106,7 @@ fn the_published_vectors_hold() {
 #[test]
 fn a_verdict_gives_its_own_blocks_statement_whatever_its_notes() {
     let network = *committee(4).id();
-    let (bare, block) = (dispute(&network), block(&network).message);
+    let (bare, block) = (dispute(&network), Manifest::from(block(&network).message));
     let with = |extension| Verdict { extension, ..bare.clone() };
     assert_eq!(bare.statement(), None);
 
@@ -113,7 +115,7 @@ fn a_verdict_gives_its_own_blocks_statement_whatever_its_notes() {
     assert!(noted.has_grown() && noted.extension.has(Note::Bad) && noted.has_known_rule());
     assert_eq!(noted.statement(), Some(block));
 
-    let other = with(Extension::stating(&Block { units: block.units + 1, ..block }));
+    let other = with(Extension::stating(&Manifest { units: block.units + 1, ..block }));
     assert_eq!(other.statement(), None);
     let mut longer = noted.clone();
     longer.extension.0.push(1);
@@ -125,7 +127,7 @@ fn a_verdict_gives_its_own_blocks_statement_whatever_its_notes() {
 #[test]
 fn no_bytes_of_a_statement_pass_for_a_note() {
     let network = *committee(4).id();
-    let mut block = block(&network).message;
+    let mut block = Manifest::from(block(&network).message);
     block.salt.0[..8].copy_from_slice(b"\0 grown ");
     let extension = Extension::stating(&block);
     let verdict = Verdict { digest: block.reference().digest, extension, ..dispute(&network) };

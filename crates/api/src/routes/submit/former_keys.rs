@@ -35,7 +35,14 @@ fn it_is_pending_and_no_other_report_under_that_key_is_answered() {
     let genesis = Genesis::for_test(0, rules.clone(), |seat| format!("host:{}", seat + 1));
     let genesis = Arc::new(Committee::new(genesis).unwrap());
     let (network, key) = (*genesis.id(), |seat| Secret::test_validator(0, seat));
-    let block = Block { shard: 0, slot: 0, units: 1, salt: <_>::default(), result: <_>::default() };
+    let block = Manifest {
+        parent: None,
+        shard: 0,
+        slot: 0,
+        units: 1,
+        salt: <_>::default(),
+        result: <_>::default(),
+    };
     let report = |reading| Report { validator: SEAT, block: block.reference(), reading };
     let objection = key(SEAT).sign(&network, report(TIMEOUT));
 

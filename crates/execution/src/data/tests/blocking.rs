@@ -34,7 +34,7 @@ fn longest_blocking_wait_s(store: Store, seconds: u64, blocks: impl Fn(u64) -> V
                         wishes.insert((*id, reference), wish);
                         errands.add(Errand {
                             subject: Subject { block: Some(reference), salt: block.salt },
-                            call: Call::Fetch(block, holders),
+                            call: Call::Fetch(block.block(), holders),
                             cancel,
                             then: Box::new(move |it| _ = answered.send((reference, it))),
                         });
