@@ -143,9 +143,9 @@ fn blocks_that_are_sent_again_share_the_orders_of_their_height() {
     assert_eq!((logged.len(), orders.len()), (80, 64));
 }
 
-/// Validator 1 objects to a parked block and rotates its key, while its producer keeps sending it.
-#[test]
-fn a_parked_block_keeps_a_leaver_only_until_it_lapses_and_then_never_returns() {
+/// Validator 1 objects to a parked block and rotates its key, while its producer keeps sending it. Returns
+/// the height of the handover, at one a second.
+fn handover_beside_a_parked_block() -> (Net, Option<u64>) {
     let (mut net, sent) = (Net::new(4, 1, 3), block(0, 0));
     let block = net.submit();
     net.log(&[report(1, block, timeout())]);
@@ -156,8 +156,21 @@ fn a_parked_block_keeps_a_leaver_only_until_it_lapses_and_then_never_returns() {
         net.ledger.govern(height, &[]);
         net.ledger.handover().is_some()
     });
+    (net, handover)
+}
+
+#[test]
+fn a_parked_block_keeps_a_leaver_only_until_it_lapses_and_then_never_returns() {
+    let (mut net, handover) = handover_beside_a_parked_block();
     assert!(handover.is_some_and(|height| height > 300), "{handover:?}");
-    assert_eq!(send(&mut net, sent), Refusal::SlotTooOld(1).into());
+    assert_eq!(send(&mut net, block(0, 0)), Refusal::SlotTooOld(1).into());
+}
+
+#[test]
+#[should_panic(expected = "the handover waits for data")]
+fn known_issue_k26_a_parked_block_puts_a_handover_off_only_once() {
+    let (_, handover) = handover_beside_a_parked_block();
+    assert!(handover.unwrap() <= 3 * SNAPSHOT_HEIGHTS, "the handover waits for data");
 }
 
 #[test]

@@ -340,3 +340,15 @@ pub fn released(entries: impl IntoIterator<Item = Entry>) -> Vec<impl serde::Ser
     };
     entries.into_iter().map(release).collect()
 }
+
+/// Its producer got a 200 from the old release, and has no reason to send it again.
+#[test]
+#[should_panic(expected = "it has lapsed")]
+fn known_issue_k66_an_old_block_gets_its_verdict_however_late_its_data_comes() {
+    let mut net = Net::cold(rules(4, 1, 1));
+    net.ledger = Inheritance::from(inherit(&rules(4, 1, 1), 5, Vec::new())).into();
+    let block = net.ledger.open_blocks().next().unwrap().reference;
+    net.log(&Vec::from_iter((0..4).map(|id| lacks(id, block))));
+    assert!(net.wait(300).lapsed.is_empty(), "it has lapsed");
+    assert_eq!(net.read_all(&[0, 1, 2, 3], block, valid(400)).verdicts[0].decision, Accept);
+}

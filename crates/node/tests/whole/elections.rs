@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 struct Electorate {
     cluster: Cluster,
     seeking: BTreeMap<usize, JoinHandle<FoundSeat>>,
+    searches: u64,
 }
 
 impl Electorate {
@@ -23,7 +24,7 @@ impl Electorate {
         }
         cluster.produce(10).await;
         assert!(cluster.height(0) > 2 * SNAPSHOT_HEIGHTS);
-        Self { cluster, seeking: BTreeMap::new() }
+        Self { cluster, seeking: BTreeMap::new(), searches: 0 }
     }
 
     /// Starts a newcomer for each of these seats, and logs their election.
@@ -60,7 +61,8 @@ impl Electorate {
         let (mut socket, genesis) = (self.cluster.plug_in(node), self.cluster.committee.clone());
         let Machine { newcomer, disk, signing, .. } = &self.cluster.machines[node];
         let (secret, disk, signing) = (newcomer.clone().unwrap(), disk.clone(), signing.clone());
-        let seed = Digest::of(&[&node.to_be_bytes(), &self.cluster.height(0).to_be_bytes()]).0;
+        let seed = Digest::of(&[&node.to_be_bytes(), &self.searches.to_be_bytes()]).0;
+        self.searches += 1;
         let search =
             async move { find_seat(&genesis, &secret, disk, signing, &mut socket, seed).await };
         self.seeking.insert(node, tokio::spawn(async { search.await.unwrap() }));
@@ -96,10 +98,26 @@ impl Electorate {
         self.until(|it| !it.cluster.node(0).settled().ledger.scheduled().is_empty()).await
     }
 
+    /// Kills all four founders in the moment in which one shows the new era. The newcomers have stored
+    /// the last batch, and restart before they can hear that it is final.
+    async fn elect_four_and_cut_the_power(&mut self) {
+        self.cluster.delay = Duration::from_millis(20);
+        self.elect(0..4).await;
+        self.until(|it| it.cluster.node(0).succession().current().era() == 1).await;
+        (0..4).for_each(|node| self.cluster.kill(node));
+        (4..8).for_each(|node| self.stop_seeking(node));
+        pass(1).await;
+        (4..8).for_each(|node| self.seek(node));
+    }
+
+    fn has_seated_one(&self) -> bool {
+        self.seeking.values().any(JoinHandle::is_finished)
+    }
+
     /// Kills these machines as soon as one newcomer has learnt its seat. The others must then go on with
     /// every verdict that node 0 had served.
     async fn assert_goes_on_without(mut self, gone: Range<usize>) {
-        self.until(|it| it.seeking.values().any(JoinHandle::is_finished)).await;
+        self.until(Self::has_seated_one).await;
         let served = self.cluster.served(0);
         gone.clone().for_each(|node| self.cluster.kill(node));
         for _ in 0..200 {
@@ -163,4 +181,24 @@ async fn an_election_outlasts_a_restart_of_every_machine_just_before_its_handove
     (0..4).for_each(|node| network.cluster.start(node, None));
     (4..8).for_each(|node| network.seek(node));
     network.assert_goes_on_without(0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_leaver_that_comes_back_seats_all_who_missed_the_handover() {
+    let mut network = Electorate::of(4).await;
+    network.elect_four_and_cut_the_power().await;
+    network.cluster.start(0, None);
+    pass(10).await;
+    assert!(network.seeking.values().all(JoinHandle::is_finished));
+}
+
+/// They have what they would have if the founders were only cut off, and went on from another batch
+/// (`journal/leavers-that-vanish.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the elected wait for a leaver")]
+async fn known_issue_k7_the_elected_go_on_though_no_leaver_has_told_them() {
+    let mut network = Electorate::of(4).await;
+    network.elect_four_and_cut_the_power().await;
+    pass(60).await;
+    assert!(network.has_seated_one(), "the elected wait for a leaver");
 }
