@@ -1,6 +1,6 @@
 //! What `genesis --continue` refuses, and what taking its file leaves of the earlier history.
 
-use crate::{LATTICE, reset::Running, restores::Homes};
+use crate::{launch::Running, restores::Homes};
 use lattice_api::client::Client;
 use lattice_node::Wait;
 use std::process::{Command, Stdio};
@@ -82,9 +82,7 @@ async fn a_follower_s_verdicts_do_not_make_up_for_those_that_validators_lack() {
     homes.decide(1).await;
     let follow =
         format!("follow --data f --api {} --upstream {}", homes.address(9), homes.address(0));
-    let mut command = Command::new(LATTICE);
-    command.args(follow.split(' ')).current_dir(&homes.folder.0).stderr(Stdio::null());
-    let _follower = Running(command.spawn().unwrap());
+    let _follower = homes.start_other(9, &follow);
     await_a_flush(&homes, 0).await;
     (1..4).for_each(|node| homes.kill(node));
     homes.until(0, async |api| Some(api.status().await.ok()?.node.final_age_us > 10_000_000)).await;
@@ -314,8 +312,8 @@ fn offer_the_last_seat(homes: &Homes) -> Command {
     let id = shown[shown.find('{').unwrap()..].split('"').nth(3).unwrap();
     (1..3).for_each(|node| _ = run(&format!("approve {id} --key {node}/v.key")));
     let join = format!("node {} --join --listen {}", homes.flags(4), homes.address(4));
-    let mut newcomer = Command::new(LATTICE);
-    newcomer.args(join.split(' ')).current_dir(&homes.folder.0).stderr(Stdio::null());
+    let mut newcomer = homes.folder.command(&join);
+    newcomer.stderr(Stdio::null());
     newcomer
 }
 
@@ -323,7 +321,7 @@ fn offer_the_last_seat(homes: &Homes) -> Command {
 async fn a_leaver_s_folder_does_not_pass_for_the_newest() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    let newcomer = Running(offer_the_last_seat(&homes).spawn().unwrap());
+    let newcomer = Running::of(&mut offer_the_last_seat(&homes));
     let wait = async |api: &Client| api.status().await.ok()?.wait;
     homes.until(3, async |api| Some(matches!(wait(api).await?, Wait::Key { .. }))).await;
     homes
@@ -350,7 +348,7 @@ async fn a_leaver_s_own_node_tells_a_waiting_command_that_the_seat_is_gone() {
         let waiting = scope.spawn(|| homes.folder.run(&pending, 0));
         std::thread::sleep(std::time::Duration::from_secs(5));
         assert!(!waiting.is_finished());
-        let _newcomer = Running(newcomer.spawn().unwrap());
+        let _newcomer = Running::of(&mut newcomer);
         waiting.join().unwrap();
     });
 }
@@ -360,7 +358,7 @@ async fn a_leaver_s_own_node_tells_a_waiting_command_that_the_seat_is_gone() {
 async fn known_issue_k28_a_command_that_begins_after_the_seat_has_gone_is_sent_to_another_node() {
     let homes = Homes::started();
     homes.decide(1).await;
-    let _newcomer = Running(offer_the_last_seat(&homes).spawn().unwrap());
+    let _newcomer = Running::of(&mut offer_the_last_seat(&homes));
     homes.until(3, async |api| api.status().await.ok()?.departure.map(|_| true)).await;
     let pending = format!("pending --wait --timeout 20s --node {}", homes.address(3));
     let said = homes.folder.run(&pending, 3);

@@ -1,44 +1,25 @@
 //! Real followers in front of real validators.
 
 use crate::{
-    LATTICE,
+    launch::Running,
     released::{start_nodes, trust_three, unpack},
-    reset::Running,
     restores::Homes,
     setup::network,
 };
 use lattice_api::{client::Client, wire::Outcome};
 use lattice_node::Wait;
 use lattice_protocol::{Committee, Motion, Petition, Secret, Succession};
-use std::{
-    fs::File,
-    net::UdpSocket,
-    process::{Child, Command},
-    time::Duration,
-};
+use std::{net::UdpSocket, time::Duration};
 
 /// Its address comes after those of the four validators.
 const NEAR: usize = 4;
 const FAR: usize = 5;
 
-struct Follower(Child);
-
-impl Follower {
-    fn start(homes: &Homes, number: usize, upstreams: &[usize]) -> Self {
-        let log = File::create(homes.folder.path(&format!("log{number}"))).unwrap();
-        let mut command = Command::new(LATTICE);
-        command.args(
-            format!("follow --data {number} --api {} --upstream", homes.address(number)).split(' '),
-        );
-        command.args(upstreams.iter().map(|&upstream| homes.address(upstream).to_string()));
-        Self(command.current_dir(&homes.folder.0).stderr(log).spawn().unwrap())
-    }
-}
-
-impl Drop for Follower {
-    fn drop(&mut self) {
-        _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+fn follow(homes: &Homes, number: usize, upstreams: &[usize]) -> Running {
+    let upstreams =
+        String::from_iter(upstreams.iter().map(|&it| format!(" {}", homes.address(it))));
+    let api = homes.address(number);
+    homes.start_other(number, &format!("follow --data {number} --api {api} --upstream{upstreams}"))
 }
 
 fn submit(homes: &Homes, slot: u32, to: usize) -> String {
@@ -48,8 +29,8 @@ fn submit(homes: &Homes, slot: u32, to: usize) -> String {
 #[tokio::test]
 async fn the_commands_work_through_followers_and_across_a_handover() {
     let mut homes = Homes::started();
-    let near = Follower::start(&homes, NEAR, &[0, 1, FAR]);
-    let far = Follower::start(&homes, FAR, &[NEAR]);
+    let near = follow(&homes, NEAR, &[0, 1, FAR]);
+    let far = follow(&homes, FAR, &[NEAR]);
     homes.folder.says(&submit(&homes, 1, FAR), 0, "accept");
     homes.folder.run(&format!("rotate --key 2/v.key --node {}", homes.address(2)), 0);
     homes.until(FAR, async |api| Some(api.status().await.ok()?.era == 1)).await;
@@ -72,7 +53,7 @@ async fn the_commands_work_through_followers_and_across_a_handover() {
     );
 
     drop((near, far));
-    let _alone = Follower::start(&homes, FAR, &[NEAR]);
+    let _alone = follow(&homes, FAR, &[NEAR]);
     homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     assert!(homes.client(FAR).verdict(0, 3).await.is_err(), "neither found nor denied");
 }
@@ -80,7 +61,7 @@ async fn the_commands_work_through_followers_and_across_a_handover() {
 #[tokio::test]
 async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes() {
     let homes = Homes::started();
-    let _follower = Follower::start(&homes, NEAR, &[0, 1]);
+    let _follower = follow(&homes, NEAR, &[0, 1]);
     let near = |command: &str| format!("{command} --node {}", homes.address(NEAR));
     let direct = |command: &str| format!("{command} --node {}", homes.address(0));
     let (newcomer, unread) = (Secret::test_newcomer(1, 0), UdpSocket::bind("127.0.0.1:0").unwrap());
@@ -123,7 +104,7 @@ async fn a_follower_proves_verdicts_stakes_and_work_while_a_seat_comes_and_goes(
 #[tokio::test]
 async fn a_follower_and_a_validator_refuse_each_other_s_folders() {
     let mut homes = Homes::started();
-    let follower = Follower::start(&homes, NEAR, &[0]);
+    let follower = follow(&homes, NEAR, &[0]);
     homes.until(NEAR, async |api| Some(api.status().await.ok()?.ready)).await;
     let follow =
         format!("follow --upstream {} --api {} --data", homes.address(0), homes.address(FAR));
@@ -166,7 +147,7 @@ async fn a_folder_from_before_the_index_by_shard_serves_each_shard_s_verdicts() 
 #[tokio::test]
 async fn a_follower_stops_a_quorum_that_has_gone_back_to_snapshots() {
     let mut homes = Homes::started();
-    let _follower = Follower::start(&homes, NEAR, &[0]);
+    let _follower = follow(&homes, NEAR, &[0]);
     homes.decide(1).await;
     // The originals are put aside while copies go on. They come back unchanged, as snapshots do.
     (0..4).for_each(|node| homes.kill(node));
@@ -207,7 +188,7 @@ async fn a_node_that_waits_for_its_seat_hears_its_followers() {
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("for n in 0 1 2 3 6; do mv $n old$n; cp -a old$n $n; done");
     (0..4).for_each(|node| homes.trust(node));
-    let (newcomer, _follower) = (join(&homes), Follower::start(&homes, NEAR, &[NEWCOMER]));
+    let (newcomer, _follower) = (join(&homes), follow(&homes, NEAR, &[NEWCOMER]));
     let waits =
         async |_: &Client| Some(homes.folder.read("log6").contains("waiting for validators"));
     homes.until(NEWCOMER, waits).await;
@@ -243,7 +224,7 @@ async fn a_follower_stops_validators_that_are_all_back_before_a_continuation() {
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("mv genesis.json first.json");
     homes.folder.run("genesis --continue first.json --data 0/data --accept-loss", 0);
-    let _follower = Follower::start(&homes, NEAR, &[0]);
+    let _follower = follow(&homes, NEAR, &[0]);
     homes.until(NEAR, async |api| Some(api.status().await.is_ok())).await;
     homes.shell("mv first.json genesis.json; for n in 0 1 2 3; do rm -r $n; mv old$n $n; done");
 
@@ -264,7 +245,7 @@ async fn a_follower_stops_those_whose_snapshots_reach_the_anchor() {
     homes.shell("rm -r [123]/data [123]/*.signed*");
     (0..4).for_each(|node| homes.init(node));
     (0..4).for_each(|node| homes.start(node));
-    let (near, _far) = (Follower::start(&homes, NEAR, &[0]), Follower::start(&homes, FAR, &[NEAR]));
+    let (near, _far) = (follow(&homes, NEAR, &[0]), follow(&homes, FAR, &[NEAR]));
     homes.decide(2).await;
     homes.until(FAR, async |api| Some(api.verdict(0, 2).await.ok()?.is_some())).await;
     (0..4).for_each(|node| homes.kill(node));
@@ -273,7 +254,7 @@ async fn a_follower_stops_those_whose_snapshots_reach_the_anchor() {
     homes.shell(&format!("rm -r {NEAR}"));
 
     (0..4).for_each(|node| homes.start(node));
-    let _near = Follower::start(&homes, NEAR, &[0]);
+    let _near = follow(&homes, NEAR, &[0]);
     for node in 0..4 {
         let has_stopped = async |api: &Client| {
             let status = api.status().await.ok()?;
@@ -291,7 +272,7 @@ async fn a_follower_stops_validators_that_are_all_back_before_their_first_votes(
     homes.shell("for n in 0 1 2 3; do cp -a $n old$n; done");
     (0..4).for_each(|node| homes.init(node));
     (0..4).for_each(|node| homes.start_with(node, &["--first-start"]));
-    let _follower = Follower::start(&homes, NEAR, &[0]);
+    let _follower = follow(&homes, NEAR, &[0]);
     homes.decide(1).await;
     homes.until(NEAR, async |api| Some(api.verdict(0, 1).await.ok()?.is_some())).await;
     (0..4).for_each(|node| homes.kill(node));
@@ -303,10 +284,7 @@ async fn a_follower_stops_validators_that_are_all_back_before_their_first_votes(
 }
 
 fn start_node(homes: &Homes, node: usize, more: &[&str]) -> Running {
-    let (mut command, log) = (Command::new(LATTICE), homes.folder.path(&format!("log{node}")));
-    command.arg("node").args(homes.flags(node).split(' ')).args(more);
-    command.env_remove("LATTICE_FIRST_START").current_dir(&homes.folder.0);
-    Running(command.stderr(File::create(log).unwrap()).spawn().unwrap())
+    homes.start_other(node, &[&["node", &homes.flags(node)], more].concat().join(" "))
 }
 
 async fn assert_that_all_stop(homes: &Homes) {

@@ -11,6 +11,7 @@ mod help;
 mod holds;
 mod init;
 mod judge;
+mod launch;
 mod operators;
 mod outdated;
 mod own_executors;
@@ -32,7 +33,6 @@ use serde_json::Value;
 use std::{
     fs,
     path::{Path, PathBuf},
-    process::Command,
 };
 use tempfile::TempDir;
 
@@ -83,16 +83,14 @@ impl Folder {
     /// Runs `lattice` here and demands this exit code. Returns standard output, then error.
     #[track_caller]
     fn run(&self, arguments: &str, code: i32) -> String {
-        let mut command = Command::new(LATTICE);
-        let output = command.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        let output = self.command(arguments).output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert_eq!(output.status.code(), Some(code), "lattice {arguments}: {text}");
         text
     }
 
     fn exit_code(&self, arguments: &str) -> i32 {
-        let mut command = Command::new(LATTICE);
-        let output = command.args(arguments.split(' ')).current_dir(&self.0).output().unwrap();
+        let output = self.command(arguments).output().unwrap();
         output.status.code().unwrap()
     }
 

@@ -1,6 +1,6 @@
 //! Ways of running the operator's commands that must not take a node out of the quorum.
 
-use crate::{LATTICE, reset::Running, restores::Homes, setup::network};
+use crate::{LATTICE, launch::Running, restores::Homes, setup::network};
 use std::{
     fs,
     os::unix::fs::{MetadataExt, chown},
@@ -92,7 +92,7 @@ async fn as_root_a_node_warns_when_the_volume_of_its_record_is_nearly_full() {
     );
     let mut command = Command::new("unshare");
     command.args(["-m", "sh", "-ec", &script]).current_dir(&homes.folder.0);
-    let _node = Running(command.spawn().unwrap());
+    let _node = Running::of(&mut command);
     homes.until(0, async |api| Some(api.status().await.ok()?.disk.is_some())).await;
     let warnings = homes.client(0).status().await.unwrap().warnings.concat();
     assert!(warnings.contains("nearly full") && warnings.contains("of 1.0 MB free"), "{warnings}");
@@ -117,10 +117,8 @@ async fn a_leaver_keeps_its_own_port() {
     homes.decide(1).await;
     let (new, node) = (homes.address(4).to_string(), format!("--node {}", homes.address(0)));
     homes.folder.run(&format!("keygen erin --address {new}"), 0);
-    let mut erin = Command::new(LATTICE);
-    erin.args(["node", "--key", "erin.key", "--join", "--listen", &new, "--api", &new]);
-    erin.current_dir(&homes.folder.0).stderr(std::process::Stdio::null());
-    let _erin = Running(erin.spawn().unwrap());
+    let _erin =
+        homes.start_other(4, &format!("node --key erin.key --join --listen {new} --api {new}"));
     let proposed = homes.folder.run(&format!("propose --seat 3=erin.pub --key 0/v.key {node}"), 0);
     for key in [1, 2] {
         homes.folder.run(&format!("approve {} --key {key}/v.key {node}", &proposed[7..][..64]), 0);

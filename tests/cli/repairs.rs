@@ -3,6 +3,7 @@
 use crate::{
     Folder, LATTICE,
     foreign_files::refuses,
+    launch::Running,
     reset::{NODE, start},
     setup::network,
     walkthrough::follow_the_manual,
@@ -10,8 +11,8 @@ use crate::{
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},
-    io::{BufRead, BufReader, Write},
-    process::{Child, Command, Stdio},
+    io::Write,
+    process::Command,
 };
 
 /// One network serves for all that a rotation changes, since each takes a while.
@@ -52,11 +53,10 @@ fn a_rotated_node_repairs_its_handovers_and_is_not_reset_by_mistake() {
 }
 
 /// Returns once the node is reading its genesis, and the pipe that it reads it from.
-fn node_that_waits_for_its_genesis(folder: &Folder) -> (Child, File) {
+fn node_that_waits_for_its_genesis(folder: &Folder) -> (Running, File) {
     assert!(Command::new("mkfifo").arg(folder.path("pipe")).status().unwrap().success());
-    let mut command = Command::new(LATTICE);
-    command.args(NODE.split(' ')).args(["--key", "v0.key", "--genesis", "pipe"]);
-    let node = command.current_dir(&folder.0).stderr(Stdio::piped()).spawn().unwrap();
+    let node =
+        Running::overheard(&mut folder.command(&format!("{NODE} --key v0.key --genesis pipe")));
     (node, File::options().write(true).open(folder.path("pipe")).unwrap())
 }
 
@@ -64,21 +64,18 @@ fn node_that_waits_for_its_genesis(folder: &Folder) -> (Child, File) {
 fn a_node_that_is_still_starting_ignores_sighup() {
     let folder = network();
     let (mut node, mut pipe) = node_that_waits_for_its_genesis(&folder);
-    kill_process(Pid::from_child(&node), Signal::HUP).unwrap();
+    kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
     _ = pipe.write_all(folder.read("genesis.json").as_bytes());
     drop(pipe);
-    let mut log = BufReader::new(node.stderr.take().unwrap()).lines();
-    let has_started = log.any(|line| line.unwrap().contains("started"));
-    node.kill().and_then(|()| node.wait()).unwrap();
-    assert!(has_started);
+    assert!(node.first_line_with("started").is_some());
 }
 
 #[test]
 fn a_node_that_is_still_starting_stops_cleanly() {
     let folder = network();
     let (mut node, _pipe) = node_that_waits_for_its_genesis(&folder);
-    kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
-    assert_eq!(node.wait().unwrap().code(), Some(0));
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    assert_eq!(node.0.wait().unwrap().code(), Some(0));
 }
 
 #[test]

@@ -1,35 +1,18 @@
 //! Where the signing record goes, and the one command that deletes it.
 
-use crate::{Folder, LATTICE, setup::network};
-use std::{
-    fs,
-    io::{BufRead, BufReader},
-    os::unix::fs::PermissionsExt,
-    process::{Child, Command, Stdio},
-};
+use crate::{Folder, LATTICE, launch::Running, setup::network};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
 
 pub const NODE: &str = "node --listen 127.0.0.1:0 --api 127.0.0.1:0";
 
-pub struct Running(pub Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
-
 /// Returns once the node has opened its files.
 pub fn start(folder: &Folder, arguments: &str) -> Running {
-    let mut command = Command::new(LATTICE);
-    command.args(NODE.split(' ').chain(arguments.split(' '))).current_dir(&folder.0);
-    started(command)
+    started(folder.command(&format!("{NODE} {arguments}")))
 }
 
 fn started(mut command: Command) -> Running {
-    let mut node = Running(command.stderr(Stdio::piped()).spawn().unwrap());
-    let mut log = BufReader::new(node.0.stderr.take().unwrap()).lines();
-    assert!(log.any(|line| line.unwrap().contains("started")));
+    let mut node = Running::overheard(&mut command);
+    assert!(node.first_line_with("started").is_some());
     node
 }
 

@@ -1,20 +1,24 @@
 //! Real nodes whose whole homes come back from backups: key, signing record and data.
 
-use crate::{FIRST_START, Folder, LATTICE};
+use crate::{
+    FIRST_START, Folder,
+    launch::{Running, own_loopback},
+};
 use lattice_api::client::Client;
 use lattice_node::Wait;
 use std::{
-    fs::{self, File},
+    fs,
     net::{Ipv4Addr, SocketAddr},
-    process::{Child, Command},
+    process::Command,
     time::Duration,
 };
 
 /// Four nodes, each in a folder of its own, on a loopback address of the test's own.
 pub struct Homes {
+    /// First, so that they end before their folder goes.
+    nodes: [Option<Running>; 4],
     pub folder: Folder,
     host: Ipv4Addr,
-    nodes: [Option<Child>; 4],
 }
 
 impl Homes {
@@ -26,7 +30,7 @@ impl Homes {
     }
 
     pub fn new() -> Self {
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
+        let host = own_loopback();
         let homes = Self { folder: Folder::new(), host, nodes: <_>::default() };
         for node in 0..4 {
             fs::create_dir(homes.folder.path(&node.to_string())).unwrap();
@@ -55,22 +59,19 @@ impl Homes {
     }
 
     pub fn start_with(&mut self, node: usize, more: &[&str]) {
-        let log = File::create(self.folder.path(&format!("log{node}"))).unwrap();
-        let mut command = Command::new(LATTICE);
-        command
-            .arg("node")
-            .args(self.flags(node).split(' '))
-            .args(more)
-            .envs(FIRST_START)
-            .current_dir(&self.folder.0);
-        self.nodes[node] = Some(command.stderr(log).spawn().unwrap());
+        let mut command = self.folder.command(&format!("node {}", self.flags(node)));
+        let command = command.args(more).envs(FIRST_START);
+        self.nodes[node] = Some(self.folder.launch(command, &format!("log{node}")));
     }
 
     pub fn kill(&mut self, node: usize) {
-        if let Some(mut process) = self.nodes[node].take() {
-            _ = process.kill();
-            _ = process.wait();
-        }
+        self.nodes[node] = None;
+    }
+
+    /// Starts a process that is none of the four, and waits for witnesses as a user's does.
+    pub fn start_other(&self, number: usize, arguments: &str) -> Running {
+        let mut command = self.folder.command(arguments);
+        self.folder.launch(command.env_remove("LATTICE_FIRST_START"), &format!("log{number}"))
     }
 
     pub fn shell(&self, script: &str) {
@@ -116,12 +117,6 @@ impl Homes {
     pub async fn await_wait(&self, intact: u64, silent: u64) {
         let wait = Some(Wait::Intact { intact, needed: 2, silent });
         self.until(0, async |api| Some(api.status().await.ok()?.wait == wait)).await;
-    }
-}
-
-impl Drop for Homes {
-    fn drop(&mut self) {
-        (0..4).for_each(|node| self.kill(node));
     }
 }
 

@@ -1,8 +1,8 @@
 //! Commands and a follower that reach their node through a proxy that speaks TLS.
 
-use crate::{LATTICE, reset::Running, restores::Homes};
+use crate::{launch::Running, restores::Homes};
 use rcgen::generate_simple_self_signed;
-use std::{net::SocketAddr, process::Command, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{
     TlsAcceptor,
@@ -40,8 +40,7 @@ fn only_a_proxy_with_a_trusted_certificate_for_its_name_is_believed() {
         homes.folder.write(name, roots);
     }
     let command = |roots: &str, arguments: &str| {
-        let mut command = Command::new(LATTICE);
-        command.args(arguments.split(' ')).current_dir(&homes.folder.0);
+        let mut command = homes.folder.command(arguments);
         command.env("SSL_CERT_FILE", roots).env_remove("SSL_CERT_DIR");
         command
     };
@@ -64,6 +63,6 @@ fn only_a_proxy_with_a_trusted_certificate_for_its_name_is_believed() {
 
     let follow = format!("follow --data 4 --api {} --upstream {url}", homes.address(4));
     says("none", &follow, 3, "SSL_CERT_FILE");
-    let _follower = Running(command("trusted", &follow).spawn().unwrap());
+    let _follower = Running::of(&mut command("trusted", &follow));
     says("none", &submit(3, &homes.address(4).to_string()), 0, "accept");
 }

@@ -1,9 +1,8 @@
 //! Runs the shell blocks of `docs/operating.md`.
 
-use crate::{FIRST_START, Folder, LATTICE, repository};
+use crate::{FIRST_START, Folder, LATTICE, launch::own_loopback, repository};
 use std::{
     env, fs,
-    net::Ipv4Addr,
     os::unix::fs::{PermissionsExt, symlink},
     path::Path,
     process::Command,
@@ -53,7 +52,7 @@ fn follow_after(
     steps.insert(0, prelude.into());
     steps.insert(steps.len() - 1, extra.into());
     // The only change: a loopback address of its own, so that the manual's ports are free.
-    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).to_string();
+    let host = own_loopback().to_string();
     let script = steps.join("\n").replace("127.0.0.1", &host);
     folder.write("steps.sh", format!("trap 'jobs -pr | xargs -r kill' EXIT\n{script}"));
 

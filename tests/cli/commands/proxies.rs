@@ -118,12 +118,8 @@ fn no_command_shows_a_proxys_password() {
     let said = folder().run(&format!("status --node https://me:secret@{host}"), 3);
     assert!(!said.contains("secret"), "{said}");
     let (folder, upstream) = (folder(), format!("me:secret@{host}"));
-    let mut follow = std::process::Command::new(crate::LATTICE);
-    follow.args(["follow", "--api", "127.0.0.1:0", "--upstream", &upstream]).current_dir(&folder.0);
-    let mut follower = follow.stderr(std::process::Stdio::piped()).spawn().unwrap();
-    let log = BufReader::new(follower.stderr.take().unwrap());
-    let line = log.lines().map_while(Result::ok).find(|line| line.contains(host));
-    follower.kill().and_then(|()| follower.wait()).unwrap();
+    let mut follow = folder.command(&format!("follow --api 127.0.0.1:0 --upstream {upstream}"));
+    let line = crate::launch::Running::overheard(&mut follow).first_line_with(host);
     assert!(!line.unwrap().contains("secret"));
 }
 

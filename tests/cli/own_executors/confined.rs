@@ -1,21 +1,25 @@
 //! A chain's node confines its executor, or says why it does not start.
 
 use super::program;
-use crate::{Folder, setup::network};
+use crate::{
+    Folder,
+    launch::{Running, own_loopback},
+    setup::network,
+};
 use rustix::process::geteuid;
 use serde_json::Value;
 use std::{
     fs,
-    net::{Ipv4Addr, TcpListener},
+    net::TcpListener,
     os::unix::fs::MetadataExt,
-    process::{Child, Command, Stdio},
+    process::{Command, Stdio},
     thread,
     time::Duration,
 };
 
 fn flawed(folder: &Folder, flaw: &str, words: &str) -> Command {
-    let mut command = Command::new(program("flawed_chain"));
-    command.args(words.split(' ')).current_dir(&folder.0).env("FLAW", flaw);
+    let mut command = folder.command_of(program("flawed_chain"), words);
+    command.env("FLAW", flaw);
     command
 }
 
@@ -63,14 +67,6 @@ fn a_producer_runs_its_block_confined_too() {
     assert_says(flawed(&folder, "greedy", &format!("{words} --unconfined")), 3, &[]);
 }
 
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
 /// The folder in `/proc` of a worker that is confined.
 fn confined_worker(node: u32) -> Option<String> {
     let threads = fs::read_dir(format!("/proc/{node}/task")).ok()?.flatten();
@@ -91,7 +87,7 @@ fn confined_worker(node: u32) -> Option<String> {
 fn a_nodes_memory_is_closed_to_its_user_and_its_key_is_not_in_a_workers_environment() {
     let folder = network();
     let key: Value = serde_json::from_str(&folder.read("v0.key")).unwrap();
-    let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 3);
+    let host = own_loopback();
     let words = format!("node --key v0.key --listen {host}:7600 --api {host}:7700");
     let mut command = flawed(&folder, "none", &words);
     command.env("PIPED_KEY", key.to_string()).stderr(Stdio::null());
@@ -99,7 +95,7 @@ fn a_nodes_memory_is_closed_to_its_user_and_its_key_is_not_in_a_workers_environm
         // The kernel gives a closed process's files to root's group.
         std::os::unix::process::CommandExt::gid(&mut command, 64123);
     }
-    let node = Running(command.spawn().unwrap());
+    let node = Running::of(&mut command);
     let worker = (0..600).find_map(|_| {
         thread::sleep(Duration::from_millis(100));
         confined_worker(node.0.id())

@@ -1,7 +1,10 @@
 //! Every way into a chain's code, against every way in which it can fail, on all of four real nodes.
 
 use super::program;
-use crate::{FIRST_START, Folder};
+use crate::{
+    FIRST_START, Folder,
+    launch::{Running, own_loopback},
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustix::{
     fs::{CWD, Mode, mkfifoat},
@@ -14,7 +17,7 @@ use std::{
     io::Write,
     net::Ipv4Addr,
     panic::catch_unwind,
-    process::{Child, Command, Output},
+    process::{Command, Output},
     sync::Mutex,
     thread,
     time::{Duration, Instant},
@@ -34,14 +37,14 @@ const GOOD: u8 = 0x66;
 struct Network {
     folder: Folder,
     host: Ipv4Addr,
-    nodes: Vec<Child>,
+    nodes: Vec<Running>,
     /// A pipe keeps its bytes only while it is open.
     turns: Vec<File>,
 }
 
 impl Drop for Network {
     fn drop(&mut self) {
-        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+        self.nodes.clear();
         if thread::panicking() {
             eprintln!("{}", fs::read_to_string(self.folder.path("0/log")).unwrap_or_default());
         }
@@ -50,7 +53,7 @@ impl Drop for Network {
 
 impl Network {
     fn found() -> Self {
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 2);
+        let host = own_loopback();
         let network = Self { folder: Folder::new(), host, nodes: Vec::new(), turns: Vec::new() };
         let must = |home: &str, words: &str| {
             let output = network.command(home, words).output().unwrap();
@@ -71,8 +74,8 @@ impl Network {
     }
 
     fn command(&self, home: &str, words: &str) -> Command {
-        let mut command = Command::new(program("faulty_chain"));
-        command.args(words.split(' ')).current_dir(self.folder.path(home));
+        let mut command = self.folder.command_of(program("faulty_chain"), words);
+        command.current_dir(self.folder.path(home));
         command.envs(FIRST_START).env("UNEVEN_UNITS", "1");
         command
     }
@@ -86,8 +89,8 @@ impl Network {
             let api = format!("{}:770{node}", self.host);
             let words =
                 format!("node --key v.key --genesis ../genesis.json --api {api} --lanes {lanes}");
-            let log = File::create(self.folder.path(&format!("{node}/log"))).unwrap();
-            self.nodes.push(self.command(&node.to_string(), &words).stderr(log).spawn().unwrap());
+            let mut command = self.command(&node.to_string(), &words);
+            self.nodes.push(self.folder.launch(&mut command, &format!("{node}/log")));
         }
         within_a_minute("the nodes serve", || {
             (0..4).all(|node| self.ask(node, "status").status.code() < Some(2))
@@ -109,7 +112,7 @@ impl Network {
     }
 
     fn children(&self) -> Vec<i32> {
-        let threads = |node: &Child| fs::read_dir(format!("/proc/{}/task", node.id())).unwrap();
+        let threads = |node: &Running| fs::read_dir(format!("/proc/{}/task", node.0.id())).unwrap();
         let lists = self.nodes.iter().flat_map(threads).flatten();
         let lists =
             lists.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
@@ -197,11 +200,11 @@ fn try_out(method: &str, way: &str, seed: u64) {
         (0..4).any(|node| network.folder.read(&format!("{node}/log")).contains("the fault strikes"))
     });
     assert!(
-        network.nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()),
+        network.nodes.iter_mut().all(|node| node.0.try_wait().unwrap().is_none()),
         "a node exited"
     );
     let children = network.children();
-    network.nodes.iter_mut().for_each(|node| node.kill().unwrap());
+    network.nodes.iter_mut().for_each(|node| node.0.kill().unwrap());
     within_a_minute("the children have ended", || {
         children.iter().all(|child| fs::read_link(format!("/proc/{child}/exe")).is_err())
     });
