@@ -66,10 +66,7 @@ def play(network: Network, record: Path) -> None:
         (380, 0, lambda *_: 0, 0),
     ]
     network.bring_up()
-    folder, urls = network.folder, network.folder / "urls"
-    urls.write_text("".join(f"http://{network.address(node)}\n" for node in range(VALIDATORS)))
-    files = [folder / "genesis.json", folder, urls, record]
-    with subprocess.Popen([sys.executable, "-m", "checker", "load", *files, *LOAD.split()]) as load:
+    with network.loaded(record, range(VALIDATORS), LOAD) as load:
         while not record.exists() and load.poll() is None:
             time.sleep(0.1)
         start = time.monotonic()

@@ -2,12 +2,15 @@
 
 import json
 import random
+import shutil
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -38,6 +41,7 @@ def eventually(what: str, attempt: Callable[[], Answer | None]) -> Answer:
 class Nodes:
     # With one backer, a lone liar can get a bad block backed.
     genesis_options = "--backers 1"
+    request_timeout_s = 10
 
     def __init__(self, lattice: str, folder: Path, count: int, shards: int = SHARDS) -> None:
         self.lattice, self.folder, self.count = lattice, folder, count
@@ -45,20 +49,28 @@ class Nodes:
         self.newcomers: set[int] = set()
         """Seats whose key is not in the genesis."""
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        for validator in range(count):
-            self.run(f"keygen v{validator} --address {self.peer_address(validator)}")
+        self.found(shards)
+        self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
+
+    def found(self, shards: int) -> None:
+        """Makes the keys, the genesis file and the data folders."""
+        everyone = range(self.count)
+        for validator in everyone:
+            self.run(f"keygen {self.key_name(validator)} --address {self.peer_address(validator)}")
         for shard in range(shards):
             self.run(f"keygen shard{shard}")
-        validators = " ".join(f"v{validator}.pub" for validator in range(count))
+        validators = " ".join(f"{self.key_name(validator)}.pub" for validator in everyone)
         producers = " ".join(f"shard{shard}.pub" for shard in range(shards))
         members = f"--validators {validators} --producers {producers}"
         self.run(f"genesis --name up {self.genesis_options} {members}")
-        self.network = formats.network_id(json.loads((folder / "genesis.json").read_text()))
         # An upgrade begins with a release that needs no `init`, and has none.
         if "\n  init " in self.run("--help"):
             # Each checks every key of the genesis.
             with ThreadPoolExecutor() as pool:
-                list(pool.map(lambda it: self.run(f"init {self.flags(it)}"), range(count)))
+                list(pool.map(lambda it: self.run(f"init {self.flags(it)}"), everyone))
+
+    def key_name(self, validator: int) -> str:
+        return f"v{validator}"
 
     def peer_address(self, validator: int) -> str:
         return self.address(validator)
@@ -74,7 +86,8 @@ class Nodes:
         return done.stdout
 
     def flags(self, validator: int) -> str:
-        return f"--key v{validator}.key --data data{validator} --api {self.address(validator)}"
+        files = f"--key {self.key_name(validator)}.key --data data{validator}"
+        return f"{files} --api {self.address(validator)}"
 
     def node_command(self, validator: int) -> list[str]:
         is_new = validator in self.newcomers
@@ -91,6 +104,35 @@ class Nodes:
         process.kill()
         process.wait()
 
+    def close(self) -> None:
+        for validator in list(self.processes):
+            self.kill(validator)
+
+    def wipe(self, validator: int) -> None:
+        shutil.rmtree(self.folder / f"data{validator}")
+
+    def await_health(self, validators: Iterable[int]) -> None:
+        for validator in validators:
+            self.get(validator, "/health")
+
+    @contextmanager
+    def loaded(
+        self, record: Path, validators: Iterable[int], options: str
+    ) -> Iterator[subprocess.Popen[bytes]]:
+        """The Python audit loads these nodes meanwhile, and then to the end of its duration."""
+        urls = self.folder / "urls"
+        urls.write_text("".join(f"http://{self.address(it)}\n" for it in validators))
+        files = [self.folder / "genesis.json", self.folder, urls, record]
+        with subprocess.Popen(
+            [sys.executable, "-m", "checker", "load", *files, *options.split()]
+        ) as load:
+            try:
+                yield load
+                if load.wait():
+                    raise BrokenError("the load failed")
+            finally:
+                load.kill()
+
     def sign(self, key_name: str, message: Json) -> Json:
         secret = json.loads((self.folder / f"{key_name}.key").read_text())["secret"]
         seed = formats.sha256(b"lattice-signing-key" + bytes.fromhex(secret))
@@ -103,7 +145,7 @@ class Nodes:
         data = None if body is None else json.dumps(body).encode()
         try:
             url = f"http://{self.address(validator)}{path}"
-            with urllib.request.urlopen(url, data, timeout=10) as response:
+            with urllib.request.urlopen(url, data, timeout=self.request_timeout_s) as response:
                 return response.status, json.load(response)
         except urllib.error.HTTPError as refusal:
             return refusal.code, json.load(refusal)

@@ -9,7 +9,6 @@ are killed as each era ends. The audit is not told of that, so it excuses nothin
 import argparse
 import json
 import re
-import shutil
 import subprocess
 import sys
 import time
@@ -62,8 +61,7 @@ class Resizing(Nodes):
             self.run(f"keygen shard{shard}")
 
     def await_ready(self) -> None:
-        for seat in self.seated:
-            self.get(seat, "/health")
+        self.await_health(self.seated)
 
     def take(self, step: Step) -> None:
         era, node = self.get(0, "/v1/motions")["era"], f"--node {self.address(0)}"
@@ -80,7 +78,7 @@ class Resizing(Nodes):
         for seat in step.killed:
             self.kill(seat)
         for seat in step.wiped:
-            shutil.rmtree(self.folder / f"data{seat}")
+            self.wipe(seat)
         time.sleep(DOWN_S)
         for seat in step.killed:
             self.start(seat)
@@ -125,26 +123,18 @@ def play(nodes: Resizing, record: Path) -> None:
     for seat in nodes.seated:
         nodes.start(seat)
     nodes.await_ready()
-    folder, urls = nodes.folder, nodes.folder / "urls"
-    urls.write_text("".join(f"http://{nodes.address(seat)}\n" for seat in range(SEATS)))
-    files = [folder / "genesis.json", folder, urls, record]
-    with subprocess.Popen([sys.executable, "-m", "checker", "load", *files, *LOAD.split()]) as load:
-        try:
-            began = time.monotonic()
-            nodes.get(0, "/v1/verdicts/0/1")
-            for step in STEPS:
-                nodes.take(step)
-                for seat in step.vacated:
-                    nodes.await_departure(seat)
-                    nodes.kill(seat)
-                    shutil.rmtree(folder / f"data{seat}")
-                print(f"{time.monotonic() - began:.0f} s: seats {sorted(nodes.seated)}", flush=True)
-            if load.poll() is not None:
-                raise BrokenError("the load ended before the last step")
-            if load.wait():
-                raise BrokenError("the load failed")
-        finally:
-            load.kill()
+    with nodes.loaded(record, range(SEATS), LOAD) as load:
+        began = time.monotonic()
+        nodes.get(0, "/v1/verdicts/0/1")
+        for step in STEPS:
+            nodes.take(step)
+            for seat in step.vacated:
+                nodes.await_departure(seat)
+                nodes.kill(seat)
+                nodes.wipe(seat)
+            print(f"{time.monotonic() - began:.0f} s: seats {sorted(nodes.seated)}", flush=True)
+        if load.poll() is not None:
+            raise BrokenError("the load ended before the last step")
     nodes.check_outcome()
 
 
@@ -166,8 +156,7 @@ def main() -> int:
         print(f"BROKEN: {error}")
         return 1
     finally:
-        for seat in list(nodes.processes):
-            nodes.kill(seat)
+        nodes.close()
     check = [sys.executable, "-m", "checker", "check", str(record)]
     return subprocess.run(check, check=False).returncode
 

@@ -37,10 +37,6 @@ class Network(Nodes):
             (folder / f"home{validator}").mkdir()
         super().__init__(old, folder, len(ALL), shards=1)
 
-    def close(self) -> None:
-        for validator in list(self.processes):
-            self.kill(validator)
-
     def flags(self, validator: int) -> str:
         files = f"--data home{validator}/data --signing-record home{validator}/record"
         return f"--key v{validator}.key {files} --api {self.address(validator)}"

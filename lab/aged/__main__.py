@@ -13,7 +13,9 @@ from pathlib import Path
 
 from checker import formats
 from checker.checks.proofs import certificate_flaw, is_under_root, voting_keys
-from lab.aged.network import BrokenError, Json, Network, aged
+from checker.formats import Json
+from lab.aged.network import Network, aged
+from lab.nodes import BrokenError
 
 SHARDS = 40
 SLOTS_A_DAY = 14_400
@@ -27,11 +29,9 @@ def say(what: str, **figures: object) -> None:
     print(what, json.dumps(rounded), flush=True)
 
 
-def timed_start(
-    network: Network, lattice: Path, seat: int, is_met: Callable[[Json], bool]
-) -> tuple[float, Json]:
+def timed_start(network: Network, seat: int, is_met: Callable[[Json], bool]) -> tuple[float, Json]:
     began = time.monotonic()
-    network.start(lattice, seat)
+    network.start(seat)
     status = network.until(seat, is_met)
     return time.monotonic() - began, status
 
@@ -40,9 +40,9 @@ def is_voting(status: Json) -> bool:
     return bool(status["ready"] and status["node"]["voting"])
 
 
-def start_all(network: Network, lattice: Path) -> None:
+def start_all(network: Network) -> None:
     for seat in range(EMPTY + 1):
-        network.start(lattice, seat)
+        network.start(seat)
     for seat in range(EMPTY):
         network.until(seat, is_voting)
 
@@ -52,7 +52,9 @@ def sample(network: Network, seat: int, days: float) -> Counter[int]:
     genesis, codes = json.loads((network.folder / "genesis.json").read_text()), Counter[int]()
     signers = formats.network_id(genesis), voting_keys(genesis), formats.quorum(genesis["rules"])
     for sequence in random.choices(range(int(days * SLOTS_A_DAY) * SHARDS), k=200):
-        code, verdict = network.get(seat, f"/v1/verdicts/{sequence % SHARDS}/{sequence // SHARDS}")
+        code, verdict = network.request(
+            seat, f"/v1/verdicts/{sequence % SHARDS}/{sequence // SHARDS}"
+        )
         codes[code] += 1
         if code == 200:
             flaw = certificate_flaw(verdict["proof"]["finality"], *signers)
@@ -78,7 +80,9 @@ def run_example(network: Network, seat: int, slot: int) -> float:
 def empty(args: argparse.Namespace) -> None:
     """A node without a data folder, beside three that have days of verdicts."""
     shape = f"--days {args.days} --disputes {args.disputes} --whole {args.whole}"
-    with aged(args.generator, args.folder, shape + " --sparse" * args.sparse) as network:
+    with aged(
+        args.lattice, args.generator, args.folder, shape + " --sparse" * args.sparse
+    ) as network:
         # An index is longer than what it has written, and sparse verdicts stand for their length.
         sizes = {
             file.name: file.stat().st_size
@@ -88,15 +92,15 @@ def empty(args: argparse.Namespace) -> None:
         }
         daily = {name: size / 1e6 / args.days for name, size in sizes.items() if size > 1e6}
         say("megabytes a day", all=sum(sizes.values()) / 1e6 / args.days, **daily)
-        start_all(network, args.lattice)
+        start_all(network)
         for round_ in range(args.rounds):
             network.kill(0)
-            seconds, _ = timed_start(network, args.lattice, 0, lambda _: True)
+            seconds, _ = timed_start(network, 0, lambda _: True)
             network.until(0, is_voting)
             say("start", seconds=seconds, mebibytes=network.mebibytes(0))
             network.kill(EMPTY)
             network.wipe(EMPTY)
-            seconds, status = timed_start(network, args.lattice, EMPTY, is_voting)
+            seconds, status = timed_start(network, EMPTY, is_voting)
             began, missing = time.monotonic(), status.get("missing_verdicts", 0)
             say("votes", seconds=seconds, missing=missing, codes=sample(network, EMPTY, args.days))
             run_example(network, EMPTY, int(args.days * SLOTS_A_DAY) + 1 + round_)
@@ -117,11 +121,11 @@ def empty(args: argparse.Namespace) -> None:
 def start(args: argparse.Namespace) -> None:
     """One of 900 validators, alone, after days of turnover."""
     shape = f"--turnover-days {args.days} --validators 900 --folders 1"
-    with aged(args.generator, args.folder, shape) as network:
+    with aged(args.lattice, args.generator, args.folder, shape) as network:
         # The first start is that after an upgrade, which finds no index.
         (network.folder / "data0/handovers.redb").unlink()
         for what in ["first start"] + ["start"] * args.rounds:
-            seconds, _ = timed_start(network, args.lattice, 0, lambda _: True)
+            seconds, _ = timed_start(network, 0, lambda _: True)
             time.sleep(2)
             status = network.until(0, lambda _: True)
             if status["era"] != int(args.days * ERAS_A_DAY):
@@ -133,25 +137,20 @@ def start(args: argparse.Namespace) -> None:
 
 def newcomer(args: argparse.Namespace) -> None:
     """A new operator is given a seat, after days of turnover."""
-    with aged(args.generator, args.folder, f"--turnover-days {args.days}") as network:
-
-        def lattice(command: str) -> str:
-            words = [str(args.lattice), *command.split()]
-            return subprocess.check_output(words, cwd=network.folder, text=True)
-
+    with aged(args.lattice, args.generator, args.folder, f"--turnover-days {args.days}") as network:
         for seat in range(EMPTY):
-            network.start(args.lattice, seat)
+            network.start(seat)
         era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)} --timeout 1h"
         new = EMPTY + 1
-        lattice(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
+        network.run(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
         began = time.monotonic()
-        lattice(f"propose --key v0.key --seat {EMPTY}=v{new}.pub {node}")
+        network.run(f"propose --key v0.key --seat {EMPTY}=v{new}.pub {node}")
         say("a command", seconds=time.monotonic() - began)
-        motion = lattice(f"pending --json {node}").split('"')[3]
+        motion = network.run(f"pending --json {node}").split('"')[3]
         for seat in range(1, EMPTY):
-            lattice(f"approve {motion} --key v{seat}.key {node}")
+            network.run(f"approve {motion} --key v{seat}.key {node}")
         began = time.monotonic()
-        network.start(args.lattice, new)
+        network.start(new)
         network.until(0, lambda status: status["era"] > era)
         seated = time.monotonic()
         network.until(new, is_voting)
@@ -160,15 +159,15 @@ def newcomer(args: argparse.Namespace) -> None:
 
 def proofs(args: argparse.Namespace) -> None:
     """An empty node and a new client, after days of turnover."""
-    with aged(args.generator, args.folder, f"--turnover-days {args.days}") as network:
+    with aged(args.lattice, args.generator, args.folder, f"--turnover-days {args.days}") as network:
         began = time.monotonic()
-        start_all(network, args.lattice)
+        start_all(network)
         network.until(EMPTY, is_voting)
         say("votes", seconds=time.monotonic() - began, mebibytes=network.mebibytes(EMPTY))
         first, again = (run_example(network, EMPTY, slot) for slot in (1, 2))
         say("the example", first_s=first, again_s=again)
         plain = ["/v1/verdicts/0/1", "/v1/verdicts?proofs=true", "/v1/stakes", "/v1/validators/3"]
-        codes = {path: network.get(EMPTY, path)[0] for path in plain}
+        codes = {path: network.request(EMPTY, path)[0] for path in plain}
         say("plain reads", **codes, mebibytes=network.mebibytes(EMPTY))
         if set(codes.values()) != {200}:
             raise BrokenError("a plain read failed")

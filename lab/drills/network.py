@@ -1,7 +1,6 @@
 """Validators that an operator starts by hand, and a client of theirs."""
 
 import itertools
-import shutil
 import subprocess
 import time
 from collections.abc import Iterable
@@ -42,7 +41,7 @@ class Network(Nodes):
         return Relay(self.host, FIRST_PORT, self.count)
 
     def close(self) -> None:
-        self.kill_all(list(self.processes))
+        super().close()
         self.relay.close()
 
     def peer_address(self, validator: int) -> str:
@@ -72,17 +71,13 @@ class Network(Nodes):
         for validator in validators:
             self.kill(validator)
 
-    def await_health(self, validators: Iterable[int]) -> None:
-        for validator in validators:
-            self.get(validator, "/health")
-
     def bring_up(self) -> None:
         self.start_all(range(self.count))
         self.await_health(range(self.count))
 
     def restart_empty(self, validator: int) -> None:
         self.kill(validator)
-        shutil.rmtree(self.data(validator))
+        self.wipe(validator)
         self.start(validator)
 
     def height(self) -> int:

@@ -58,14 +58,6 @@ class Network(Nodes):
         self.has_run = True
         self.await_health(self.everyone)
 
-    def await_health(self, validators: Iterable[int]) -> None:
-        for validator in validators:
-            self.get(validator, "/health")
-
-    def close(self) -> None:
-        for validator in list(self.processes):
-            self.kill(validator)
-
     def log(self, validator: int) -> str:
         return (self.folder / f"log{validator}").read_text()
 
