@@ -19,6 +19,7 @@ STORIES = {
     "all-killed": (stories.all_killed, 4),
     "restored": (stories.restored, 4),
     "newcomer": (stories.newcomer, 4),
+    "too-early": (stories.too_early, 4),
     "own-chain": (stories.own_chain, 4),
 }
 

@@ -58,12 +58,17 @@ fn latest_in(folder: &Path) -> Option<Mark> {
 
 /// That of the latest release after this one that has used the folder or the record.
 pub fn later(folder: &Path, record: Option<&Path>) -> Option<Mark> {
+    last_user(folder, record).filter(|mark| mark.release > THIS_RELEASE)
+}
+
+/// That of the latest release that has used the folder or the record.
+pub fn last_user(folder: &Path, record: Option<&Path>) -> Option<Mark> {
     let beside = |record: &Path| {
         let prefix = [record.file_name()?.as_encoded_bytes(), b"."].concat();
         latest(record, files::folder_of(record), &prefix)
     };
     let marks = record.and_then(beside).into_iter().chain(latest_in(folder));
-    marks.filter(|mark| mark.release > THIS_RELEASE).max_by_key(|mark| mark.release)
+    marks.max_by_key(|mark| mark.release)
 }
 
 pub fn check(folder: &Path) -> anyhow::Result<()> {

@@ -9,6 +9,12 @@ use std::fmt;
 pub const THIS_RELEASE: Release =
     Release { protocol: PROTOCOL_VERSION, messages: MESSAGES_VERSION };
 
+/// That of the era which it begins.
+pub fn protocol_after(handover: &Handover) -> u16 {
+    let named = Release::named_by(&handover.changes).map_or(0, |next| next.protocol);
+    named.max(handover.header.version)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Outdated {
     /// The latest protocol that a quorum is known to have moved to. It is this build's own if the
@@ -27,8 +33,7 @@ impl Outdated {
 
     /// If the era that it begins is a later release's.
     pub(crate) fn by_handover(handover: &Handover) -> Option<Self> {
-        let named = Release::named_by(&handover.changes).map_or(0, |next| next.protocol);
-        let protocol = named.max(handover.header.version);
+        let protocol = protocol_after(handover);
         (protocol > PROTOCOL_VERSION).then_some(Self { protocol, view: handover.view })
     }
 

@@ -1,0 +1,43 @@
+//! Keeps a program that is started by hand off the earlier release's files until the network has
+//! switched. That release could never use them again, and the node would be out until the switch.
+
+use super::ratchet;
+use crate::{config::Config, signing_record};
+use anyhow::ensure;
+use lattice_link::UdpSocket;
+use lattice_node::{is_latest_era, protocol_after};
+use lattice_protocol::{Committee, PROTOCOL_VERSION};
+use lattice_store::{FolderDisk, StoredSuccession};
+use std::{net::SocketAddr, path::Path, sync::Arc};
+
+/// From earlier ones, all nodes are stopped and replaced, and no handover names the next.
+const FIRST_PROTOCOL_THAT_STAGES: u16 = 7;
+
+/// A node that was down at the switch learns of it from its peers. Only their handovers are written.
+pub async fn refuse_before_the_switch(
+    (config, record): (&Config, &Path),
+    genesis: &Arc<Committee>,
+    listen: SocketAddr,
+) -> anyhow::Result<()> {
+    let used = ratchet::last_user(&config.data, Some(record)).map(|mark| mark.release.protocol);
+    let ends_by_a_switch = |it: &u16| (FIRST_PROTOCOL_THAT_STAGES..PROTOCOL_VERSION).contains(it);
+    let Some(earlier) = used.filter(ends_by_a_switch) else { return Ok(()) };
+    let signing = signing_record::open(config, genesis.id(), record)?;
+    let disk = Arc::new(FolderDisk::open(&config.data)?.with_record(signing.path()));
+    let mut socket = UdpSocket::bind(listen, genesis.genesis())?;
+    let mut asked_in = None;
+    loop {
+        let known = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &signing)?;
+        if known.last().is_some_and(|last| protocol_after(last) >= PROTOCOL_VERSION) {
+            return Ok(());
+        }
+        let era = known.current().era();
+        ensure!(
+            asked_in.replace(era) != Some(era),
+            "as far as its validators answer, the network has not switched to protocol \
+             {PROTOCOL_VERSION}, so this program has left the files to protocol {earlier}. Start that \
+             release's program, and stage this one (docs/upgrades.md)"
+        );
+        is_latest_era(known, &mut socket, rand::random()).await?;
+    }
+}
