@@ -34,3 +34,7 @@ could count them. `last-final` still shows that the node has served a height pas
 
 We first took the signing record's lock as such a sign too. But then every wiped node needs the flag if its lock is one view past the anchor, which is usual, and an operator
 learns to give it blindly. The anchor's own folder is exempt, since `genesis --continue` has asked already.
+
+**A start undid that.** The tester then started the damaged node once. It replayed what its journal still had, and wrote that older finalization over `last-final`. Five verdicts again went
+unasked (3 of 3 positions of the flip), or were counted as one. The note now never goes down, and the tester's eight positions all need the flag. A journal that is visibly cut short needs it too
+if there is no note at all.

@@ -421,11 +421,14 @@ async fn a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() 
     homes.serve(3).await;
 }
 
-/// Its verdicts had yet to reach the archive, so nothing can count them.
-#[tokio::test]
-async fn a_node_whose_journal_is_lost_passes_no_anchor_unasked() {
+/// Validators 1 to 3 have served a second verdict, which `next.json` gives up. `early` has validator 1's
+/// journal from between the two.
+async fn stopped_past_the_anchor() -> Homes {
     let mut homes = Homes::started();
     homes.decide(1).await;
+    let height = homes.client(1).status().await.unwrap().height;
+    homes.until(1, async |api| Some(api.status().await.ok()?.height > height + 1)).await;
+    homes.shell("mkdir early; cp 1/data/journal-? early");
     homes.kill(0);
     homes.folder.run(&format!("submit --key p.key --slot 2 --node {}", homes.address(1)), 0);
     for node in 1..4 {
@@ -435,6 +438,25 @@ async fn a_node_whose_journal_is_lost_passes_no_anchor_unasked() {
     homes
         .folder
         .run("genesis --continue genesis.json --data 0/data --accept-loss --out next.json", 0);
+    homes
+}
+
+/// Such a start replays the first verdict, and must not note that as the last that it has served.
+#[tokio::test]
+async fn a_start_on_a_shortened_journal_hides_no_served_verdict() {
+    let mut homes = stopped_past_the_anchor().await;
+    homes.shell("cp early/* 1/data");
+    homes.start(1);
+    homes.until(1, async |api| api.status().await.ok().map(|_| true)).await;
+    homes.kill(1);
+    let init = format!("init {} --genesis next.json", homes.flags(1));
+    homes.folder.says(&init, 2, "again with `--give-up");
+}
+
+/// Its verdicts had yet to reach the archive, so nothing can count them.
+#[tokio::test]
+async fn a_node_whose_journal_is_lost_passes_no_anchor_unasked() {
+    let mut homes = stopped_past_the_anchor().await;
     homes.shell("mv next.json genesis.json; rm [123]/data/journal-?");
     let on = |node, command| format!("{command} {}", homes.flags(node));
     for command in ["init", "reset --forget-history", "init --give-up 0"] {

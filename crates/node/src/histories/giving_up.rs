@@ -78,9 +78,13 @@ fn count(genesis: &Committee, folder: Arc<dyn Disk>, first: usize) -> Result<Giv
         let header = it.ballot.header;
         !batches.headers.contains_key(&header) && header != anchor.last_header().digest()
     };
+    let may_be_more = match &served {
+        Some(served) => is_given_up(&served) && is_lost(served),
+        None => Journaled::is_cut_short(&*folder)?,
+    };
     Ok(GivenUp {
         verdicts: journaled.fold(Archive::verdicts_after(folder, anchor.last_header()), u64::max),
-        may_be_more: served.iter().filter(is_given_up).any(is_lost),
+        may_be_more,
     })
 }
 

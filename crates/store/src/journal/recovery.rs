@@ -146,6 +146,13 @@ impl Journaled {
         survey(disk)?.1.map(of).transpose()
     }
 
+    /// Whether it has lost records that were synced.
+    pub fn is_cut_short(disk: &dyn Disk) -> Result<bool, StoreError> {
+        let (surveys, prefix) = survey(disk)?;
+        let end = prefix.as_ref().map_or((0, 0), Prefix::end);
+        Ok(surveys.iter().any(|survey| survey.damage(end).is_some()))
+    }
+
     fn of(mut records: Records, generation: u64, network: &Digest) -> Result<Self, StoreError> {
         let found = records.first().and_then(|record| Owner::from_bytes(record));
         let found =
