@@ -46,8 +46,12 @@ such a proof on.
 | Option | Outcome |
 |---|---|
 | Show the last proof of protocol 6 first | The usual snapshot is taken at the stop for the upgrade, and has that already |
-| The follower writes letters to every validator ([patch](a-followers-letters.patch)) | It stopped the tester's network. But it takes 80 lines, and the UDP port may be closed to followers |
+| The follower writes letters to every validator | It stopped the tester's network. But it takes 80 lines, and the UDP port may be closed to followers. We needed it after all: see below |
 | **The follower waits until that upstream has joined** | Taken. The story `new-follower` of `lab.witnesses` runs it |
 
 A validator's letters cannot wait like that, since a call does not say whether its sender has joined. It stops every node of 0.6.0 that it reaches, and so must reach over
 a third of them if they are still starting. From 0.7.0 on, a switch is a handover, which any node passes on.
+
+**One tier up, waiting does not work.** The tester put a follower of 0.6.0 between the two, and the verdict was replaced again (1 of 1). That follower hands a proof on at once, and its status says
+`lagging` both while its validator joins and while it holds, so there is nothing to wait for. We had exempted followers from the wait without following the proof further. Now a follower that stands still
+behind such an upstream also sends each validator a letter, about every 4 s. The story `tiered-follower` runs it. If the validators' UDP port is closed to that follower, the case stays open, as part of K39.

@@ -21,7 +21,7 @@ from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, Nodes, eventually
 
 RESTORED, WITNESS = range(3), 3
 ALL = range(4)
-FOLLOWER = 4
+FOLLOWER, OLD_FOLLOWER = 4, 5
 # Longer than a start and its hold.
 WATCHED_S = 45
 FORGERS = 2000
@@ -33,6 +33,7 @@ class Network(Nodes):
     def __init__(self, new: str, old: str, folder: Path) -> None:
         self.new, self.old = new, old
         self.restored = RESTORED
+        self.upstreams = {FOLLOWER: 0, OLD_FOLLOWER: 0}
         for validator in ALL:
             (folder / f"home{validator}").mkdir()
         super().__init__(old, folder, len(ALL), shards=1)
@@ -42,8 +43,9 @@ class Network(Nodes):
         return f"--key v{validator}.key {files} --api {self.address(validator)}"
 
     def node_command(self, validator: int) -> list[str]:
-        if validator == FOLLOWER:
-            flags = f"--data follower --upstream {self.address(0)} --api {self.address(FOLLOWER)}"
+        if validator in self.upstreams:
+            own, upstream = self.address(validator), self.address(self.upstreams[validator])
+            flags = f"--data follower{validator} --upstream {upstream} --api {own}"
             return [self.lattice, "follow", *flags.split()]
         is_first = not (self.folder / f"log{validator}").stat().st_size
         return [*super().node_command(validator), *["--first-start"] * is_first]
@@ -105,10 +107,13 @@ def late_witness(network: Network, quorum: str, witness: str) -> None:
     network.demand_that_they_stop()
 
 
-def early_follower(network: Network) -> None:
+def early_follower(network: Network, is_tiered: bool = False) -> None:
     """All four go back. Its only upstream would stop at its proof before any peer has heard it."""
     network.restored = ALL
     network.serve_a_verdict_and_go_back(network.new, has_follower=True)
+    if is_tiered:
+        network.upstreams[FOLLOWER] = OLD_FOLLOWER
+        network.start_with(network.old, [OLD_FOLLOWER])
     network.start_with(network.new, [FOLLOWER])
     network.start_with(network.old, [0])
     network.get(0, "/v1/status")
@@ -181,6 +186,7 @@ STORIES: dict[str, Callable[[Network], None]] = {
     "new-witness": lambda it: late_witness(it, quorum=it.old, witness=it.new),
     "old-witness": lambda it: late_witness(it, quorum=it.new, witness=it.old),
     "new-follower": early_follower,
+    "tiered-follower": lambda it: early_follower(it, is_tiered=True),
     "no-witness": no_witness,
     "flood": flood,
 }

@@ -21,7 +21,7 @@ use lattice_api::{
 use lattice_node::{Continuation, PastCommittees, Wait};
 use lattice_protocol::{Anchor, Committee, Finality, Handover, Header};
 use parking_lot::Mutex;
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc};
 use tokio::time::sleep;
 
 /// What clients have proved beyond the vault. It comes without verdicts, so nothing shows that it
@@ -106,7 +106,10 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
             && has_anything_to_show(follower)
             && let Ok(status) = json::<Status>(upstream.get("/v1/status")).await
         {
-            let failure = show(follower, upstream, &status).await.err();
+            let shown = show(follower, upstream, &status).await.map_err(|it| it.to_string());
+            let written = write_past(follower, &status).await;
+            let failure =
+                shown.and(written.map_err(|it| format!("cannot send letters: {it}"))).err();
             if let Some(cause) = failure.as_ref().filter(|_| !has_failed) {
                 upstream.warn("is behind, and has not taken this follower's proof", cause);
             }
@@ -115,6 +118,25 @@ pub async fn testify(follower: &Follower, upstream: &Upstream) -> Infallible {
         // At a steady pace, these requests could stay in step with a proxy that takes its nodes in turn.
         sleep(REST_AFTER_FAILURE.mul_f64(rand::random_range(0.1..2.0))).await;
     }
+}
+
+/// A follower of 0.6.0 hands a later release's proof on at once, and does not say whether its validator has
+/// joined. If not, that one stops and tells no peer. So each validator gets a letter of its own.
+async fn write_past(follower: &Follower, upstream: &Status) -> io::Result<()> {
+    let (held, heard) = (follower.held(), follower.hearsay.heard());
+    let is_lacking = |it: &Finality| is_beyond(upstream, it) && upstream.height < it.header.height;
+    let finality = heard.newest(&held).filter(is_lacking);
+    if finality.is_none() || !upstream.is_follower() || !follower.is_stalled() {
+        return Ok(());
+    }
+    let handovers = heard.proof.handovers.clone();
+    let proof = lattice_node::Testimony { handovers, finality, continued: None };
+    lattice_node::write_to_all_seats((*held.succession).clone(), proof, rand::random()).await
+}
+
+/// Whether the node runs 0.6.0, and the proof is of a later release.
+fn is_beyond(status: &Status, proof: &Finality) -> bool {
+    status.version.starts_with("0.6.") && proof.header.version > 6
 }
 
 /// A new follower's questions would only take a thin line from its first page.
@@ -150,10 +172,7 @@ async fn show(follower: &Follower, upstream: &Upstream, status: &Status) -> Resu
 fn would_keep_it_to_itself(status: &Status, proof: &Finality) -> bool {
     let is_joining = matches!(status.wait, Some(Wait::Quorum { .. } | Wait::Intact { .. }));
     let has_joined = status.ready || (status.wait.is_some() && !is_joining);
-    status.version.starts_with("0.6.")
-        && proof.header.version > 6
-        && !status.is_follower()
-        && !has_joined
+    is_beyond(status, proof) && !status.is_follower() && !has_joined
 }
 
 /// As far as the `anchor`, if that has ended the upstream's history.

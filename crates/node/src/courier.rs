@@ -20,11 +20,13 @@ mod queue;
 mod released;
 mod successors;
 mod testimony;
+mod witnessing;
 
 pub use continuation::{Continuation, PastCommittees};
 pub use era_poll::is_latest_era;
 pub use letter::{Sender, Token};
 pub use testimony::Testimony;
+pub use witnessing::write_to_all_seats;
 
 use crate::{budget::Budget, leavers::Word, peer::Peer};
 use calling::Calls;
