@@ -75,3 +75,18 @@ story `liars` it went on 1.2 s after the last one was staged. There is no way ba
 Only a node with a seat had a fence. A tester (a model that wrote none of the code) elected a newcomer after a switch: it fetched the next release's batches, executed them with the old
 ledger, and stopped at each start with "computes another result". Now the search for a seat ends at a handover that names a later release, and the process executes its staged program.
 The story `newcomer` of `lab.staging` runs it.
+
+## A program that is started too early
+
+A later release's program that was started by hand marked the files as its own at once. The earlier one then refused them, so that node was out until the switch, and if all did so the network
+stood for good (K6). The manual only warned of it.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse unless a node has executed this program | A node that was down at the switch, and has since installed the new program, could never start |
+| Wait for the switch, with the files untouched | The node is out just the same, and a supervisor shows it as running |
+| Execute the earlier program | The operator has usually replaced it |
+| **Ask the peers for handovers, and refuse if none names this protocol** | Chosen. It reuses the poll of the eras, and takes 3 s. A program that a node executes skips it, so the pause is no longer |
+
+The check does nothing in 0.7.0 itself, since no earlier release can stage. It is here so that the next release has it without anyone remembering. The story `too-early` runs it on the stand-in for that release: one node
+is started early, then all four, and last one that was down at the switch.

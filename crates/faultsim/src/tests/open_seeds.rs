@@ -82,3 +82,10 @@ fn a_leader_that_is_shown_such_an_answer_resigns() {
 fn known_issue_k14_seed_41000293_keeps_its_minute() {
     assert_not_late(&Plan::new(41_000_293), "a newcomer's start");
 }
+
+/// A growth on heights of over 4 s, beside a dispute (`journal/four-seeds-of-the-last-sweep.md`).
+#[test]
+#[should_panic(expected = "a slow first term made verdicts late")]
+fn known_issue_k15_seed_41100053_keeps_its_minute() {
+    assert_not_late(&Plan::new(41_100_053), "a slow first term");
+}
