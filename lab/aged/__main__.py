@@ -138,8 +138,9 @@ def start(args: argparse.Namespace) -> None:
 def newcomer(args: argparse.Namespace) -> None:
     """A new operator is given a seat, after days of turnover."""
     with aged(args.lattice, args.generator, args.folder, f"--turnover-days {args.days}") as network:
-        for seat in range(EMPTY):
-            network.start(seat)
+        # Files without signing records are believed only once all have answered.
+        start_all(network)
+        network.kill(EMPTY)
         era, node = network.until(0, is_voting)["era"], f"--node {network.url(0)} --timeout 1h"
         new = EMPTY + 1
         network.run(f"keygen v{new} --address 127.0.0.1:{network.port + new}")
