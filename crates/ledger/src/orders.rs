@@ -1,5 +1,6 @@
 //! The randomness and the skip lists from which blocks get their orders (O1, O2).
 
+use crate::Ledger;
 use lattice_protocol::{Digest, Seats, ValidatorId};
 use lattice_rules::sampling::{Draw, Order, SkipList, windows};
 use serde::{Deserialize, Serialize};
@@ -90,5 +91,12 @@ impl Orders {
 
     pub fn lists(&self) -> impl Iterator<Item = &SkipList> {
         self.lists.iter()
+    }
+}
+
+impl Ledger {
+    /// O1: those who come last in a new order, so that no list need name them.
+    pub fn last_in_orders(&self) -> SkipList {
+        self.roster.caught(&self.seats)
     }
 }

@@ -316,6 +316,35 @@ fn slow_machines_are_passed_over_only_on_a_shard_whose_blocks_are_long() {
     }
 }
 
+/// In how many of forty lists each validator is, while so many blocks of 0.8 s are accepted a second.
+fn times_named(blocks: u16, slowness: u32) -> [usize; 90] {
+    let mut net = if slowness > 1 { with_slow_machines() } else { net() };
+    let reading = |id: ValidatorId| {
+        let factor = if id.is_multiple_of(10) { slowness } else { 1 };
+        let (time_us, ratio_ppm) = (800_000 * u64::from(factor), 1_000_000 * factor);
+        Reading { time_us, ratio_ppm, probe_ns: factor * PROBE_NS, ..valid(800) }
+    };
+    let mut times = [0; 90];
+    for slot in 0..60 {
+        let blocks = Vec::from_iter((0..blocks).map(|shard| block(shard, slot)));
+        net.log(blocks.iter().map(|&it| Entry::Block(signed(it))));
+        let readings = |it: BlockRef| (0..90).map(move |id| read(id, it, reading(id)));
+        net.log(blocks.iter().map(Block::reference).flat_map(readings));
+        let named = net.planner.skipped().iter().filter(|_| slot >= 20);
+        named.for_each(|&id| times[usize::from(id)] += 1);
+    }
+    times
+}
+
+#[test]
+fn leaders_spare_slow_machines_the_part_of_their_share_that_is_too_much() {
+    // An equal share takes 0.4 of a usual machine's lane, and 1.2 of a slow one's.
+    for (id, times) in times_named(3, 3).into_iter().enumerate() {
+        assert!(if id % 10 == 0 { (17..34).contains(&times) } else { times == 0 }, "{id}: {times}");
+    }
+    assert_eq!(times_named(6, 1), [0; 90], "equal machines can take nothing off each other");
+}
+
 #[test]
 fn answers_that_wait_for_the_log_draw_no_more_runs() {
     let mut net = net();

@@ -85,3 +85,19 @@ fn three_times_as_many_keep_it_on_the_slowest_heights() {
     assert!(summary.promises_held && summary.longest_wait_s < Some(30.0), "{summary}");
     assert!(summary.executions_per_block < Some(45.0), "{summary}");
 }
+
+/// An equal share is more than the slowest survivors can do. Writing them off for their queues took 69
+/// runs a block and 38 s, and without their relief it takes 14 s.
+#[test]
+fn queues_on_slow_survivors_make_no_more_work() {
+    let text = "duration = '60s'
+        network = { validators = 300, shards = 120, slot = '1400ms' }
+        traffic.work = '150ms'
+        rules = { back_limit = '500ms', overrun = '1500ms', depth = '1250ms', floor = '50ms' }
+        hardware.lanes = 4
+        groups.lost = { count = 75, pick = 'fastest' }
+        event = [{ at = '5s', kind = 'crash', group = 'lost' }]";
+    let summary = summary(text, Timing::default());
+    assert!(summary.executions_per_block < Some(50.0), "{summary}");
+    assert!(summary.promises_held && summary.longest_wait_s < Some(12.0), "{summary}");
+}
