@@ -270,6 +270,16 @@ fn batches_and_spare_places_follow_the_shards() {
 }
 
 #[test]
+fn spare_places_follow_the_lanes_that_most_validators_have() {
+    let spare = |(claimants, lanes)| {
+        let mut net = Planned::new(90, 3, 12);
+        net.log(Vec::from_iter((0..claimants).map(|id| net.net.lanes(id, lanes))));
+        net.net.ledger.free_spare_places()
+    };
+    assert_eq!([(0, 1), (30, 64), (90, 10), (90, 64)].map(spare), [56, 56, 520, 2000]);
+}
+
+#[test]
 fn a_refused_block_holds_its_place_for_less_time_where_most_have_many_lanes() {
     for (claimants, is_held) in [(0, true), (30, true), (90, false)] {
         let mut net = Planned::new(90, 3, 12);

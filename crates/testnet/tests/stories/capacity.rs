@@ -101,3 +101,15 @@ fn queues_on_slow_survivors_make_no_more_work() {
     assert!(summary.executions_per_block < Some(50.0), "{summary}");
     assert!(summary.promises_held && summary.longest_wait_s < Some(12.0), "{summary}");
 }
+
+/// With only 56 spare places, their blocks queued at the door beside idle lanes.
+#[test]
+fn hot_shards_keep_their_pace_on_slow_heights() {
+    let text = "duration = '30s'
+        network = { validators = 300, shards = 40, slot = '6s' }
+        traffic = { work = '60ms', hot_shards = 10, hot_slot = '125ms' }
+        rules = { back_limit = '500ms', overrun = '1500ms', depth = '1250ms', floor = '50ms' }
+        hardware.lanes = 8";
+    let summary = summary(text, heights_of(1200, 500));
+    assert!(summary.promises_held && summary.longest_wait_s < Some(8.0), "{summary}");
+}
