@@ -79,6 +79,21 @@ class VectorTest(unittest.TestCase):
         for earlier_or_later in ("verdict", "verdict_of_a_later_protocol"):
             self.assertIsNone(client.block_of(VECTORS[earlier_or_later]))
 
+    def test_a_child_names_its_parent_and_the_heads_are_proved(self) -> None:
+        genesis, linked = VECTORS["genesis"], VECTORS["linked"]
+        child = linked["child"]["json"]["message"]
+        self.assertEqual(child["parent"], client.as_parent(VECTORS["block"]["json"]["message"]))
+        self.assertEqual(client.block_statement(child).hex(), linked["child"]["statement"])
+        self.assertEqual(client.block_of(linked["orphan"]), child)
+        self.assertTrue(client.is_orphan(linked["orphan"]))
+        self.assertFalse(client.is_orphan(VECTORS["verdict_with_its_statement"]))
+        network = client.network_id(genesis | {"heads": linked["first_heads"]})
+        self.assertEqual(network.hex(), linked["network"])
+        client.verify_heads(genesis, linked["heads"])
+        for heads in (linked["heads"]["heads"][:-1], linked["heads"]["heads"][::-1]):
+            with self.assertRaises(client.ProofError):
+                client.verify_heads(genesis, linked["heads"] | {"heads": heads})
+
     def test_the_quorum_follows_seats_that_are_added_and_vacated(self) -> None:
         genesis, resized = VECTORS["genesis"], VECTORS["resized"]
         era = client.first_era(genesis)

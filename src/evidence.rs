@@ -13,8 +13,8 @@ use lattice_api::{
     wire::{ErrorCode, ProvedVerdict, Step},
 };
 use lattice_protocol::{
-    Finality, Handover, Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof, Succession, Verdict,
-    WorkProof, era_of,
+    Decision, Finality, Handover, HeadProof, Rules, SNAPSHOT_HEIGHTS, SignatureError, StakeProof,
+    Succession, Verdict, WorkProof, era_of,
 };
 use lattice_rules::Claim;
 use serde::{Serialize, de::DeserializeOwned};
@@ -49,6 +49,11 @@ impl Source {
     pub fn work(&self, file: Option<&Path>) -> anyhow::Result<WorkProof> {
         let fetch = async |client: &Client, height| client.work_since(height).await;
         self.of_snapshot("counts of work", file, fetch)
+    }
+
+    pub fn heads(&self, file: Option<&Path>) -> anyhow::Result<HeadProof> {
+        let fetch = async |client: &Client, height| client.heads_since(height).await;
+        self.of_snapshot("heads", file, fetch)
     }
 
     /// `fetch` gets the proof as of a height, or later.
@@ -237,6 +242,8 @@ fn follows_from_reports(rules: &Rules, verdict: &Verdict) -> bool {
         Some((validator, due.bounds?.excludes(Claim::from(report).span(rules))?))
     };
     let sides = penalties.iter().map(|penalty| Some((penalty.validator, penalty.side)));
-    (&due.decision, &due.slashed, &due.alarm) == (decision, slashed, alarm)
+    // An orphan is a block that its dispute would have accepted.
+    let judged = if verdict.is_orphan() { &Decision::Accept } else { decision };
+    (&due.decision, &due.slashed, &due.alarm) == (judged, slashed, alarm)
         && sides.eq(slashed.iter().map(side_of))
 }

@@ -1,10 +1,10 @@
 mod continuing;
 
 use crate::{files, key_files::PublicFile, output::Output, probe};
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use lattice_execution::Executor;
 use lattice_protocol::{
-    Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Rules, Succession,
+    Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Parent, Rules, Succession,
 };
 use lattice_wording::{RulesTable, check_rules, tell};
 use serde::Serialize;
@@ -62,6 +62,9 @@ struct Founding {
     /// One for each validator, in their order. Votes stay equal [default: 1000000000 each]
     #[arg(long, value_name = "AMOUNT", num_args = 1.., value_parser = clap::value_parser!(u64).range(1..=MAX_AMOUNT))]
     stakes: Vec<u64>,
+    /// Make a shard a chain, whose first block must name this parent: SLOT:DIGEST:RESULT, or only a RESULT for slot 0
+    #[arg(long, value_name = "SHARD=PARENT", value_parser = parse_head)]
+    head: Vec<(u16, Parent)>,
     /// Vouchers that make a block backed [default: a quarter of the validators, at most 3]
     #[arg(long, value_name = "N")]
     backers: Option<u16>,
@@ -78,6 +81,11 @@ struct Founding {
     /// Has no effect. Scripts for earlier releases may give it
     #[arg(long, hide = true)]
     unpinned: bool,
+}
+
+fn parse_head(text: &str) -> anyhow::Result<(u16, Parent)> {
+    let (shard, head) = text.split_once('=').context("it must start with a shard and \"=\"")?;
+    Ok((shard.parse().context("a shard is a number from 0 to 65535")?, head.parse()?))
 }
 
 #[derive(Serialize)]
@@ -129,9 +137,11 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,
         reference_probe_ns: args.reference_probe_ns,
         probe: None,
+        heads: args.head.iter().copied().collect(),
         anchors: Vec::new(),
         moved: <_>::default(),
     };
+    ensure!(genesis.heads.len() == args.head.len(), "--head names a shard twice");
     let committee = check_rules(&genesis.rules).map_err(|cause| anyhow!(cause));
     let committee = committee.and_then(|()| Ok(Committee::new(genesis)?));
     let mut committee = committee.context("these do not make a network")?;

@@ -39,6 +39,7 @@ pub fn seconds(micros: u64) -> String {
 pub fn describe(verdict: &VerdictSummary) -> String {
     let mut parts = vec![word(&verdict.decision)];
     parts.extend(verdict.reason.filter(|reason| *reason != Reason::Disputed).map(|it| word(&it)));
+    parts.extend(verdict.orphan.then(|| "orphan".into()));
     if verdict.disputed {
         parts.push(format!("disputed with {} reports", verdict.report_count));
     }

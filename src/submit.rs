@@ -11,7 +11,8 @@ use lattice_api::{
 };
 use lattice_execution::Executor;
 use lattice_protocol::{
-    Block, Change, Committee, Decision, Digest, HexBytes, Reason, Secret, Signed, Succession,
+    Block, Change, Committee, Decision, Digest, HexBytes, Manifest, Parent, Reason, Secret, Signed,
+    Succession,
 };
 use lattice_wording::{parse_period, tell};
 use serde::Serialize;
@@ -52,6 +53,9 @@ pub struct Args {
     /// The result to claim [default: the true one, found by executing the block]
     #[arg(long, value_name = "HEX")]
     result: Option<HexBytes<32>>,
+    /// In a shard that has a head, the block that it follows: SLOT:DIGEST:RESULT, or only a RESULT for slot 0
+    #[arg(long)]
+    parent: Option<Parent>,
     /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
@@ -75,7 +79,7 @@ pub struct Args {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Answer {
-    Logged(Block),
+    Logged(Manifest),
     Decided(Box<ProvedVerdict>),
 }
 
@@ -96,6 +100,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
             }
             let draft = args.draft(succession.current(), shard);
             let block = args.producing.complete(draft, &executor, (&args.key, &secret))?;
+            let block = Manifest { parent: args.parent, ..block.into() };
             // Only now, so that a block which cannot be made is refused without a node.
             let is_fixed = |it: &Succession| args.fixed_shard(it).is_some();
             if args.shard.is_none() && is_fixed(&succession) {
@@ -136,7 +141,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
 
 fn submit(
     args: &Args,
-    block: &Signed<Block>,
+    block: &Signed<Manifest>,
     succession: &mut Succession,
 ) -> anyhow::Result<ExitCode> {
     let committee = succession.current();
@@ -160,6 +165,9 @@ fn submit(
         && !args.output.json
     {
         tell!("The validators found that it takes too long, or does not give its claimed result.");
+    }
+    if block.message.parent.is_some() && !is_rejected && !args.output.json {
+        tell!("Its child needs --parent {}", block.message.as_parent());
     }
     Ok(exit::answer(!is_rejected))
 }
@@ -299,14 +307,14 @@ fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
 
 async fn follow(
     client: &Client,
-    block: &Signed<Block>,
+    block: &Signed<Manifest>,
     no_wait: bool,
 ) -> Result<Answer, ClientError> {
-    let (Block { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
+    let (Manifest { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
     let submit = async || {
         let receipt = client.submit_block(block).await?;
         // A block gets that answer until it has a class, whatever keeps it.
-        if receipt.waits_for == Some(WaitsFor::Data)
+        if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
             && !has_told.get()
             && let Ok(Progress { waits_for: Some(_), summary, .. }) =
                 client.progress(shard, slot).await

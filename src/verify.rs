@@ -4,7 +4,9 @@ use crate::{
     output::{Output, describe},
 };
 use lattice_api::wire::{ProvedVerdict, VerdictSummary};
-use lattice_protocol::{Digest, Finality, StakeProof, Succession, ValidatorId, Work, WorkProof};
+use lattice_protocol::{
+    Digest, Finality, HeadProof, Parent, StakeProof, Succession, ValidatorId, Work, WorkProof,
+};
 use serde::Serialize;
 use std::{fmt, process::ExitCode};
 
@@ -16,12 +18,13 @@ Examples:
   lattice verify out/verdicts.jsonl --genesis out/genesis.json
   lattice verify --stakes                    Fetch every validator's stake, and check
   lattice verify --work                      The same for every operator's work and flags
+  lattice verify --heads                     The same for the head of every shard that has one
 
 The first genesis file is enough, whatever has changed since. Exits 0 if everything is proved, and
 1 if something is not. A file that holds anything but proofs and what they cover is bad input.
 Handovers that a file's proofs lack are fetched from the node. If that fails, it exits 3.")]
 pub struct Args {
-    #[arg(help = evidence::VERDICTS_HELP, required_unless_present_any = ["stakes", "work"])]
+    #[arg(help = evidence::VERDICTS_HELP, required_unless_present_any = ["stakes", "work", "heads"])]
     verdict: Option<String>,
     /// Check the stakes instead: the node's, or those in a file saved from /v1/stakes
     #[arg(long, value_name = "FILE", conflicts_with = "verdict")]
@@ -29,6 +32,9 @@ pub struct Args {
     /// Check the counts of work instead: the node's, or those in a file saved from /v1/work
     #[arg(long, value_name = "FILE", conflicts_with_all = ["verdict", "stakes"])]
     work: Option<Option<std::path::PathBuf>>,
+    /// Check the shards' heads instead: the node's, or those in a file saved from /v1/heads
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["verdict", "stakes", "work"])]
+    heads: Option<Option<std::path::PathBuf>>,
     #[command(flatten)]
     source: Source,
     #[command(flatten)]
@@ -55,6 +61,16 @@ struct CheckedSnapshot {
     vacant: Option<Vec<ValidatorId>>,
     #[serde(flatten)]
     figures: Figures,
+}
+
+#[derive(Serialize)]
+struct CheckedHeads {
+    valid: bool,
+    error: Option<String>,
+    signers: usize,
+    height: u64,
+    /// By shard.
+    heads: Vec<Option<Parent>>,
 }
 
 /// By validator.
@@ -115,8 +131,23 @@ impl CheckedSnapshot {
     }
 }
 
+impl CheckedHeads {
+    fn new(succession: &mut Succession, proof: HeadProof) -> Self {
+        let error = succession.verify_heads(&proof).err().map(|error| error.to_string());
+        let signers = proof.finality.certificate.signers.count();
+        Self { valid: error.is_none(), error, signers, height: proof.height, heads: proof.heads }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut succession = args.source.genesis()?;
+    if let Some(file) = &args.heads {
+        let proof = args.source.heads(file.as_deref())?;
+        args.source.complete(&mut succession, [(&proof.finality, &proof.handovers)])?;
+        let checked = CheckedHeads::new(&mut succession, proof);
+        args.output.print(&checked)?;
+        return Ok(exit::answer(checked.valid));
+    }
     let Some(verdicts) = &args.verdict else {
         let checked = match (args.work, args.stakes.flatten()) {
             (Some(file), _) => {
@@ -146,6 +177,21 @@ impl fmt::Display for Checked {
             None => write!(f, "{} (final: {} signed)", describe(&self.verdict), self.signers),
             Some(error) => write!(f, "shard {shard}, slot {slot}: NOT PROVED: {error}"),
         }
+    }
+}
+
+impl fmt::Display for CheckedHeads {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "heads after height {}", self.height)?;
+        if let Some(error) = &self.error {
+            return write!(f, ": NOT PROVED: {error}");
+        }
+        write!(f, " (final: {} signed)", self.signers)?;
+        if self.heads.iter().all(Option::is_none) {
+            return write!(f, "\nno shard has one");
+        }
+        let mut heads = self.heads.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
+        heads.try_for_each(|(shard, head)| write!(f, "\nshard {shard}: {head}"))
     }
 }
 

@@ -426,7 +426,8 @@ pub fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
     let address = of(change.new_address().map(|it| it.0), "address");
     let shard = change.shard().map(|shard| format!("shard {shard}'s producer"));
     let rules = change.new_rules().map(|_| "the rules".into());
-    [key, address, shard, rules].into_iter().flatten()
+    let head = change.new_head().map(|it| format!("shard {}'s head", it.shard));
+    [key, address, shard, head, rules].into_iter().flatten()
 }
 
 /// The author's motion with these changes, unless one that passed after it undoes any. An open

@@ -5,7 +5,9 @@ use crate::key_files::{PublicFile, parse_reachable};
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_api::wire::rule_values;
 use lattice_ledger::with_fitting_rules;
-use lattice_protocol::{Change, Identity, MAX_MOTION_CHANGES, Rules, StakeChange, ValidatorId};
+use lattice_protocol::{
+    Change, HeadChange, Identity, MAX_MOTION_CHANGES, Rules, StakeChange, ValidatorId,
+};
 use lattice_wording::{RulesTable, check_rules};
 use std::collections::BTreeSet;
 
@@ -36,6 +38,9 @@ pub struct Wishes {
     /// Take no more blocks of this shard. Its verdicts stay
     #[arg(long, value_name = "SHARD")]
     retire_shard: Vec<u16>,
+    /// Set the parent that a shard's next block must name: SLOT:DIGEST:RESULT, only a RESULT for slot 0, or "none"
+    #[arg(long, value_name = "SHARD=PARENT", value_parser = parse_head)]
+    head: Vec<Change>,
     /// Add to a validator's stake or take from it, as in 3=+500 or 3=-500
     #[arg(long, value_name = "VALIDATOR=AMOUNT", value_parser = parse_stake)]
     stake: Vec<Change>,
@@ -44,7 +49,7 @@ pub struct Wishes {
     rule: Vec<(String, String)>,
     /// Withdraw the motion that this validator has open
     #[arg(long, conflicts_with_all = ["seat", "keys", "address", "producer", "rule"])]
-    #[arg(conflicts_with_all = ["add_seat", "vacate_seat", "add_shard", "retire_shard", "stake"])]
+    #[arg(conflicts_with_all = ["add_seat", "vacate_seat", "add_shard", "retire_shard", "head", "stake"])]
     pub withdraw: bool,
 }
 
@@ -104,6 +109,12 @@ fn parse_producer(text: &str) -> Result<Change, String> {
 fn parse_added(text: &str) -> Result<Change, String> {
     parse_numbered(text, |shard, file| {
         Ok(Change::AddShard { shard, key: PublicFile::read(file.as_ref())?.identity.signing_key })
+    })
+}
+
+fn parse_head(text: &str) -> Result<Change, String> {
+    parse_numbered(text, |shard, head| {
+        Ok(HeadChange { shard, head: (head != "none").then(|| head.parse()).transpose()? }.into())
     })
 }
 
@@ -193,9 +204,9 @@ impl Wishes {
         let vacated = Vec::from_iter(
             self.vacate_seat.iter().map(|&validator| Change::VacateSeat { validator }),
         );
-        let Self { seat, add_seat, keys, address, producer, stake, .. } = self;
+        let Self { seat, add_seat, keys, address, producer, head, stake, .. } = self;
         let mut changes =
-            [&seat[..], add_seat, &vacated, keys, address, producer, &shards, stake].concat();
+            [&seat[..], add_seat, &vacated, keys, address, producer, &shards, head, stake].concat();
         let mut subjects = BTreeSet::new();
         for subject in changes
             .iter()

@@ -6,9 +6,12 @@ use crate::{
     restores::Homes,
     setup::network,
 };
-use lattice_api::{client::Client, wire::Outcome};
+use lattice_api::{
+    client::Client,
+    wire::{Outcome, WaitsFor},
+};
 use lattice_node::Wait;
-use lattice_protocol::{Committee, Motion, Petition, Secret, Succession};
+use lattice_protocol::{Committee, Manifest, Motion, Petition, Secret, Succession};
 use std::{net::UdpSocket, time::Duration};
 
 /// Its address comes after those of the four validators.
@@ -298,4 +301,51 @@ async fn assert_that_all_stop(homes: &Homes) {
         };
         homes.until(node, has_stopped).await;
     }
+}
+
+#[tokio::test]
+async fn a_motion_makes_a_shard_a_chain_whose_head_a_follower_proves() {
+    let mut homes = Homes::started();
+    let _follower = follow(&homes, NEAR, &[0, 1]);
+    let addresses = [0, 1, 2, NEAR].map(|node| homes.address(node).to_string());
+    let at = |node: usize, command: &str| format!("{command} --node {}", addresses[node]);
+    let submit = |node, slot, parent: &str| {
+        at(node, &format!("submit --key p.key --slot {slot} --units 9 --parent {parent}"))
+    };
+    let state = "07".repeat(32);
+    homes.folder.says(&submit(0, 1, &state), 2, "its shard has no head");
+    let mut shown =
+        homes.folder.json(&at(0, &format!("propose --key 0/v.key --head 0={state}")), 0);
+    let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
+    for by in 1..4 {
+        homes.folder.run(&at(0, &format!("approve {} --key {by}/v.key", motion.id())), 0);
+    }
+    homes.folder.run(&at(0, "pending --wait"), 0);
+    homes.folder.says(
+        &at(0, "submit --key p.key --slot 1 --units 9"),
+        2,
+        "must name their parents",
+    );
+
+    let said = homes.folder.run(&submit(1, 1, &state), 0);
+    let first = said.split("--parent ").nth(1).expect(&said).trim();
+    homes.folder.says(&submit(3, 2, &state), 1, "reject, orphan");
+
+    // A child that comes first, and to another node, keeps its place until its parent is there.
+    let key: serde_json::Value = serde_json::from_str(&homes.folder.read("p.key")).unwrap();
+    let secret = Secret::from_seed(serde_json::from_value(key["secret"].clone()).unwrap());
+    let network = homes.client(0).genesis().await.unwrap().id();
+    let verdict = homes.client(1).verdict(0, 1).await.unwrap().unwrap().verdict;
+    let parent = Manifest { slot: 3, parent: first.parse().ok(), ..verdict.statement().unwrap() };
+    let child = Manifest { slot: 4, parent: Some(parent.as_parent()), ..parent };
+    let early = homes.client(2).submit_block(&secret.sign(&network, child)).await.unwrap();
+    assert_eq!((early.status, early.waits_for), (Outcome::Pending, Some(WaitsFor::Parent)));
+    homes.client(0).submit_block(&secret.sign(&network, parent)).await.unwrap();
+    homes.until(NEAR, async |api| Some(api.verdict(0, 4).await.ok()?.is_some())).await;
+    // A handover brings the next snapshot sooner.
+    homes.folder.run(&at(2, "rotate --key 2/v.key"), 0);
+    homes.until(NEAR, async |api| Some(api.status().await.ok()?.era == 2)).await;
+    homes.kill(1);
+    homes.folder.says(&at(3, "verify 0/4"), 0, "accept");
+    homes.folder.says(&at(3, "verify --heads"), 0, &format!("shard 0: {}", child.as_parent()));
 }

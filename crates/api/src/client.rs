@@ -20,7 +20,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use lattice_protocol::{
-    Digest, Finality, Genesis, Handover, Manifest, Petition, ProofError, Report, Signed,
+    Digest, Finality, Genesis, Handover, HeadProof, Manifest, Petition, ProofError, Report, Signed,
     StakeProof, Succession, ValidatorId, WorkProof, era_of,
 };
 use pools::Pools;
@@ -293,6 +293,12 @@ impl Client {
     pub async fn work_since(&self, height: u64) -> Result<WorkProof, ClientError> {
         let proof = self.bare_since("/v1/work", height, |it: &WorkProof| &it.finality).await?;
         Ok(WorkProof { handovers: self.handovers_before(&proof.finality).await?, ..proof })
+    }
+
+    /// As they were at `height` or later, from a node that has got so far.
+    pub async fn heads_since(&self, height: u64) -> Result<HeadProof, ClientError> {
+        let proof = self.bare_since("/v1/heads", height, |it: &HeadProof| &it.finality).await?;
+        Ok(HeadProof { handovers: self.handovers_before(&proof.finality).await?, ..proof })
     }
 
     /// `None` until the verdict is final.

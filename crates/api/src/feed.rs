@@ -62,6 +62,7 @@ fn dispute_notice(block: BlockRef, disputed_us: u64) -> (Mark, Event) {
 fn notices(ledger: &Ledger) -> impl Iterator<Item = (Mark, Event)> {
     let disputes = ledger
         .open_blocks()
+        .chain(ledger.waiting_disputes())
         .filter_map(|open| Some(dispute_notice(open.reference, open.dispute()?.opened_us)));
     let alarms = ledger.alarms().iter().filter(|alarm| alarm.block.is_none()).map(|alarm| {
         let raised =

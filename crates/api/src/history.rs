@@ -393,7 +393,7 @@ impl Proved {
                     Refusal::OtherBlock | Refusal::SlotTooOld(_) | Refusal::SlotsUsedUp
                 )
         );
-        !is_used || ledger.open_block(shard, slot).is_some()
+        !is_used || ledger.undecided_line(shard, slot).next().is_some()
     }
 
     /// The archive ties all that it gives or denies to its own tree. This ties that to the certificate.

@@ -8,10 +8,12 @@ use crate::{
         WaitsFor, verdict_cause,
     },
 };
-use lattice_ledger::{Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote};
+use lattice_ledger::{
+    Awaited, Dispute, Lack, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, WaitingBlock,
+};
 use lattice_node::Attendance;
 use lattice_planner::Planner;
-use lattice_protocol::{Evidence, Role, Rules, ValidatorId, Verdict};
+use lattice_protocol::{BlockRef, Evidence, Role, Rules, ValidatorId, Verdict};
 use std::time::Duration;
 
 /// Heights come closer together than this, unless something is wrong.
@@ -121,8 +123,8 @@ impl History {
         let Some(lapsed) = self.ledger().lapsed_block(shard, slot) else { return Ok(()) };
         let waited_s = (lapsed.lapsed_us - lapsed.logged_us) / 1_000_000;
         Err(ErrorCode::NotFound.because(format!(
-            "the block of shard {shard}, slot {slot} waited {waited_s} s for its data, and has lapsed \
-             without a verdict; serve its data, and send the same block again"
+            "the block of shard {shard}, slot {slot} waited {waited_s} s for its data or an ancestor's, and has lapsed \
+             without a verdict; serve that data, and send the same block again"
         )))
     }
 }
@@ -208,6 +210,15 @@ fn disputed(ledger: &Ledger, open: &OpenBlock, dispute: &Dispute) -> Need {
     Need { step: Step::Disputed, has, needs, awaits, summary }
 }
 
+/// H3, H4
+fn waiting_summary(ledger: &Ledger, BlockRef { shard, slot, .. }: BlockRef) -> String {
+    let first = ledger.undecided_line(shard, slot).last().map_or(slot, |block| block.slot);
+    format!(
+        "It has been found good, and waits for its parent's verdict. The first of its chain without \
+         one is in slot {first}."
+    )
+}
+
 fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)]) -> Vec<Moment> {
     let moment = |&(milestone, time_us): &(Milestone, Option<u64>)| {
         Some(Moment { milestone, time_us: time_us?, after_us: pauses.between(logged_us, time_us?) })
@@ -219,6 +230,13 @@ fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)])
 pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64) -> Progress {
     let Need { step, has, needs, awaits, summary } = match &open.phase {
         _ if open.waits_for_data() => parked(ledger, open),
+        _ if open.awaits_parent() => Need {
+            step: Step::Disputed,
+            has: open.evidence.len(),
+            needs: 0,
+            awaits: Vec::new(),
+            summary: waiting_summary(ledger, open.reference),
+        },
         Phase::Backing | Phase::Checking => undisputed(ledger, open),
         Phase::Disputed(dispute) => disputed(ledger, open, dispute),
     };
@@ -233,7 +251,7 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         slot: open.reference.slot,
         digest: open.reference.digest,
         step,
-        waits_for: open.waits_for_data().then_some(WaitsFor::Data),
+        waits_for: WaitsFor::of(open),
         summary,
         age_us: pauses.between(open.logged_us, ledger.now_us()) + stale_us,
         unlogged_us: None,
@@ -248,6 +266,39 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         checkers: checkers(open),
         deadline_us: dispute.map(|dispute| dispute.deadline_us),
         timeline: timeline(pauses, open.logged_us, &milestones),
+    }
+}
+
+pub fn of_waiting(
+    ledger: &Ledger,
+    waiting: &WaitingBlock,
+    trace: Option<Trace>,
+    pauses: &Pauses,
+) -> Progress {
+    let WaitingBlock { reference, logged_us, .. } = *waiting;
+    let backed_us = trace.as_ref().and_then(|trace| trace.backed_us);
+    let (has, votes) = trace.as_ref().map(|trace| (trace.readings, trace.votes)).unzip();
+    let (backers, checkers) = trace.map(|it| (it.backers, it.checkers)).unwrap_or_default();
+    Progress {
+        shard: reference.shard,
+        slot: reference.slot,
+        digest: reference.digest,
+        step: Step::Checking,
+        waits_for: Some(WaitsFor::Parent),
+        summary: waiting_summary(ledger, reference),
+        age_us: pauses.between(logged_us, ledger.now_us()),
+        unlogged_us: None,
+        stall_before_us: pauses.just_before(logged_us),
+        watched: pauses.has_watched(logged_us, ledger.now_us()),
+        has,
+        needs: 0,
+        awaits: Vec::new(),
+        class: Some(Class::Short),
+        votes,
+        backers,
+        checkers,
+        deadline_us: None,
+        timeline: timeline(pauses, logged_us, &[(Milestone::Backed, backed_us)]),
     }
 }
 

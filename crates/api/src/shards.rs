@@ -80,10 +80,9 @@ impl Shards {
         // A handover that adds the shard comes a height before the ledger has it.
         let state = |ledger| states(ledger).get(usize::from(shard)).copied().unwrap_or_default();
         let blocks = |ledger: &Ledger| {
-            let mut open =
-                Vec::from_iter(ledger.open_blocks().filter(|it| it.block.shard == shard));
+            let mut open = crate::wire::OpenBlock::all(ledger, |it| it == shard);
             open.sort_by_key(|open| open.logged_us);
-            open.into_iter().map(Into::into).collect()
+            open
         };
         let alarms = |ledger: &Ledger| {
             ledger.alarms().iter().rev().copied().filter(|it| shard_of(it) == Some(shard)).collect()
@@ -153,14 +152,17 @@ fn shard_of(alarm: &AlarmRecord) -> Option<u16> {
 fn states(ledger: &Ledger) -> Vec<ShardState> {
     let bare = |shard| ShardState {
         retired: ledger.retired_shards().contains(&shard),
+        head: ledger.head(shard),
         ..ShardState::default()
     };
     let mut states = Vec::from_iter((0..ledger.rules().shards).map(bare));
     held_shards(ledger).for_each(|shard| states[usize::from(shard)].held = true);
-    for open in ledger.open_blocks() {
-        let state = &mut states[usize::from(open.block.shard)];
+    let open = ledger.open_blocks().chain(ledger.waiting_disputes());
+    let waiting = ledger.waiting_blocks().map(|it| (it.block.shard, it.logged_us));
+    for (shard, logged_us) in open.map(|it| (it.block.shard, it.logged_us)).chain(waiting) {
+        let state = &mut states[usize::from(shard)];
         state.open_blocks += 1;
-        state.open_wait_us = state.open_wait_us.max(Some(ledger.now_us() - open.logged_us));
+        state.open_wait_us = state.open_wait_us.max(Some(ledger.now_us() - logged_us));
     }
     for shard in ledger.alarms().iter().filter_map(shard_of) {
         states[usize::from(shard)].recent_alarms += 1;

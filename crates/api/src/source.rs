@@ -10,7 +10,7 @@ use crate::{
     wire::{ErrorBody, ErrorCode, ShardEntry},
 };
 use futures::{future::BoxFuture, stream::BoxStream};
-use lattice_protocol::{StakeProof, WorkProof};
+use lattice_protocol::{HeadProof, StakeProof, WorkProof};
 use std::{sync::Arc, time::Duration};
 
 pub trait Source: Send + Sync {
@@ -31,6 +31,9 @@ pub trait Source: Send + Sync {
 
     /// Likewise.
     fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>>;
+
+    /// Likewise.
+    fn heads(&self) -> BoxFuture<'_, Result<Option<HeadProof>, ErrorBody>>;
 
     /// Since it last showed a height.
     fn final_age(&self) -> Duration;

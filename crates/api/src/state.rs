@@ -22,10 +22,11 @@ use crate::{
 use axum::extract::FromRef;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use lattice_execution::LaneStats;
-use lattice_ledger::{Effects, OpenBlock};
+use lattice_ledger::{Effects, OpenBlock, WaitingBlock};
 use lattice_node::{Applied, Handle, Wait};
 use lattice_protocol::{
-    BlockRef, Entry, Manifest, Rules, Signed, StakeProof, Verdict, WorkProof, is_signed_by,
+    BlockRef, Entry, HeadProof, Manifest, Rules, Signed, StakeProof, Verdict, WorkProof,
+    is_signed_by,
 };
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -132,6 +133,10 @@ impl Source for Shared {
 
     fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
         async { Ok(self.node.settled().work_proof()) }.boxed()
+    }
+
+    fn heads(&self) -> BoxFuture<'_, Result<Option<HeadProof>, ErrorBody>> {
+        async { Ok(self.node.settled().head_proof()) }.boxed()
     }
 
     /// Or else since it saw one become final.
@@ -258,6 +263,12 @@ impl Shared {
         }
     }
 
+    pub fn progress_of_waiting(&self, history: &History, waiting: &WaitingBlock) -> Progress {
+        let trace = self.recent().trace(waiting.reference);
+        let account = progress::of_waiting(history.ledger(), waiting, trace, &lock(&self.pauses));
+        self.with_wait_to_be_logged(account)
+    }
+
     pub fn progress_of_verdict(&self, verdict: &Verdict) -> Progress {
         let trace = self.recent().trace(verdict.block());
         let account = progress::of_verdict(verdict, trace, &lock(&self.pauses));
@@ -332,7 +343,7 @@ impl Shared {
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),
             verdict_count: header.verdict_count,
             missing_verdicts: self.node.archive().missing(),
-            open_blocks: open.len(),
+            open_blocks: open.clone().count(),
             blocks_awaiting_data: open.clone().filter(|block| block.waits_for_data()).count(),
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),
             node: self.node.stats(),
@@ -408,7 +419,7 @@ impl Shared {
                 height,
                 shard = block.shard,
                 slot = block.slot,
-                "a block lapsed for lack of data"
+                "a block lapsed for lack of its data, or of an ancestor's"
             );
         }
         for block in &effects.opened {

@@ -23,7 +23,7 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode},
 };
 use lattice_node::Fork;
-use lattice_protocol::{Committee, StakeProof, WorkProof, era_of};
+use lattice_protocol::{Committee, HeadProof, StakeProof, WorkProof, era_of};
 use lattice_store::{Archive, Disk, StoreError};
 use parking_lot::Mutex;
 use std::{
@@ -240,6 +240,10 @@ impl Source for Follower {
 
     fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
         self.openings.work.get(self).boxed()
+    }
+
+    fn heads(&self) -> BoxFuture<'_, Result<Option<HeadProof>, ErrorBody>> {
+        self.openings.heads.get(self).boxed()
     }
 
     fn final_age(&self) -> Duration {

@@ -7,7 +7,7 @@ use lattice_api::{
     Source,
     wire::{ErrorBody, ErrorCode},
 };
-use lattice_protocol::{Finality, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
+use lattice_protocol::{Finality, HeadProof, SNAPSHOT_HEIGHTS, StakeProof, Succession, WorkProof};
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::Mutex,
@@ -18,6 +18,7 @@ use tokio::{
 pub struct Openings {
     pub stakes: Latest<StakeProof>,
     pub work: Latest<WorkProof>,
+    pub heads: Latest<HeadProof>,
 }
 
 /// With the moment from which it may be fetched again.
@@ -60,6 +61,22 @@ impl Opening for WorkProof {
 
     fn holds(&self, succession: &mut Succession) -> bool {
         succession.verify_work(self).is_ok()
+    }
+}
+
+impl Opening for HeadProof {
+    const PATH: &str = "/v1/heads";
+
+    fn under(self, finality: Finality) -> Self {
+        Self { finality, handovers: Vec::new(), ..self }
+    }
+
+    fn finality(&self) -> &Finality {
+        &self.finality
+    }
+
+    fn holds(&self, succession: &mut Succession) -> bool {
+        succession.verify_heads(self).is_ok()
     }
 }
 

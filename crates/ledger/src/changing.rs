@@ -85,7 +85,8 @@ impl Ledger {
                 _ = Arc::make_mut(&mut self.blocks.retired).insert(shard)
             }
             Change::Extension(_) => {
-                change.stake().into_iter().for_each(|it| self.roster.restake(it))
+                change.stake().into_iter().for_each(|it| self.roster.restake(it));
+                change.new_head().into_iter().for_each(|it| self.blocks.set_head(it));
             }
             Change::Keys { validator, .. } => {
                 let is_rescue = self.governance.novices.contains(validator);
@@ -118,7 +119,9 @@ impl Ledger {
     /// G9. Motions that have passed keep their order, so each change is held to what those leave.
     fn check_shards(&self, motion: &Motion) -> Result<(), Denial> {
         for (at, change) in motion.changes.iter().enumerate() {
-            let Some(shard) = change.shard() else { continue };
+            let Some(shard) = change.shard().or(change.new_head().map(|it| it.shard)) else {
+                continue;
+            };
             let earlier = || self.governance.coming_changes().chain(&motion.changes[..at]);
             let is_open_now = shard < self.rules.shards && !self.blocks.retired.contains(&shard);
             let latest = earlier().filter_map(Change::opening).rfind(|it| it.0 == shard);

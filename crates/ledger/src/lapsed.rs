@@ -3,7 +3,7 @@
 //! A lapse must undo nothing that has been said. So a block comes back with all of that or not at all:
 //! the slot of one that is forgotten stays closed.
 
-use crate::OpenBlock;
+use crate::{OpenBlock, WaitingBlock};
 use lattice_protocol::{
     BlockReading, BlockRef, Digest, Evidence, Reading, Report, Rules, Signed, ValidatorId,
 };
@@ -33,6 +33,13 @@ impl Lapsed {
             evidence: open.evidence.clone(),
             held: open.held.clone(),
         }
+    }
+
+    /// H6. Its votes have done their work, so it is judged anew when it comes back.
+    pub(crate) fn bare(waiting: &WaitingBlock, lapsed_us: u64) -> Self {
+        let (digest, logged_us) = (waiting.reference.digest, waiting.logged_us);
+        let (readings, evidence, held) = <_>::default();
+        Self { digest, logged_us, lapsed_us, readings, evidence, held }
     }
 
     pub(crate) fn restore(self, rules: &Rules, open: &mut OpenBlock) {

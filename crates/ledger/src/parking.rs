@@ -17,7 +17,7 @@ impl OpenBlock {
         self.count_votes(|vote| vote == Vote::Lacking)
     }
 
-    /// Any other block will get a verdict.
+    /// Any other open block will get a verdict, unless it comes to wait for its parent.
     pub fn may_lapse(&self) -> bool {
         self.class.is_none() && self.dispute().is_none()
     }
@@ -90,7 +90,16 @@ impl Ledger {
         let lapsed = Lapsed::of(&open, self.now_us);
         let is_leaving = |id| self.governance.is_leaving(id, self.now_us);
         let may_return = !lapsed.reporters().any(is_leaving);
-        self.blocks.note_lapse(block, Some(lapsed).filter(|_| may_return));
+        self.note_lapse(block, Some(lapsed).filter(|_| may_return), effects);
+    }
+
+    pub(crate) fn note_lapse(
+        &mut self,
+        block: &BlockRef,
+        kept: Option<Lapsed>,
+        effects: &mut Effects,
+    ) {
+        self.blocks.note_lapse(block, kept);
         self.waive_arrears(block);
         effects.lapsed.push(*block);
         self.raise(AlarmKind::BadProducer, Some(block.shard), effects);

@@ -14,6 +14,7 @@ enum Subject {
     Address(ValidatorId),
     Stake(ValidatorId),
     Shard(u16),
+    Head(u16),
     Rules,
     Release(Release),
 }
@@ -34,7 +35,10 @@ impl Subject {
             Change::Rules(_) => vec![Self::Rules],
             Change::Extension(_) => {
                 let release = Release::named_by(slice::from_ref(change)).map(Self::Release);
-                Vec::from_iter(change.stake().map(|it| Self::Stake(it.validator)).or(release))
+                let head = change.new_head().map(|it| Self::Head(it.shard));
+                Vec::from_iter(
+                    change.stake().map(|it| Self::Stake(it.validator)).or(release).or(head),
+                )
             }
         }
     }

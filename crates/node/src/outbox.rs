@@ -8,13 +8,16 @@ use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
 use lattice_protocol::{
     BlockReading, BlockRef, Entry, MAX_SHEET_LINES, Reading, Signed, ValidatorId,
 };
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
 const MAX_FROM_CLIENTS: usize = 1024;
 /// A block of an abandoned branch may be logged again at any time, and the lane that has answered it
 /// may not do so again. Only a producer that gives up leaves any behind.
 const MAX_KEPT_FOR_LOST_BLOCKS: usize = 256;
+/// Of one shard's blocks whose parents are not in the log. Further ones only keep their places in line, so
+/// that a producer whose parents never come leaves room for the others.
+const MAX_AHEAD_OF_PARENTS: usize = 32;
 /// So many lines of a sheet fit a datagram.
 const LINES_A_DATAGRAM: usize = 64;
 
@@ -185,9 +188,20 @@ impl Outbox {
     pub fn review_new(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
         let has_room =
             self.pending.iter().filter(|it| it.is_own).count() <= MAX_KEPT_FOR_LOST_BLOCKS;
+        let mut ahead = BTreeMap::<u16, usize>::new();
         self.pending.retain_mut(|pending| {
+            let early = pending.entry.block().filter(|block| tip.lacks_parent(block));
+            let ahead = early.map(|it| *ahead.entry(it.shard).and_modify(|n| *n += 1).or_default());
             if std::mem::replace(&mut pending.is_reviewed, true) {
                 return true;
+            }
+            // Its parent may be at the leader already.
+            if let Some(ahead) = ahead.filter(|_| tip.may_want(&pending.entry)) {
+                let is_kept = ahead < MAX_AHEAD_OF_PARENTS
+                    && tip.now_us() < pending.added_us + planner.settings.turned_away_after_us;
+                let reply = pending.reply.take_if(|_| !is_kept);
+                self.answers.extend(reply.zip(Some(Refusal::ParentUnknown.into())));
+                return is_kept;
             }
             let admissibility = settled.admissibility(&pending.entry);
             if let Entry::Block(block) = &pending.entry
@@ -221,7 +235,7 @@ impl Outbox {
     /// What to send `leader` now, given the ledger that it will build on.
     pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Entry> {
         let due = self.pending.iter_mut().filter(|it| {
-            !it.entry.is_in_a_sheet() && it.is_due(leader, now) && ledger.wants(&it.entry)
+            !it.entry.is_in_a_sheet() && it.is_due(leader, now) && ledger.may_want(&it.entry)
         });
         let send = |pending: &mut Pending| {
             pending.note_sent(leader, now);

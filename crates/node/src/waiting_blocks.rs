@@ -98,9 +98,18 @@ impl WaitingBlocks {
             let (savers, rest): (Vec<_>, _) =
                 line.iter_mut().partition(|it| it.risk.is_some_and(|risk| gaps.insert(risk)));
             at_risk.extend(savers);
-            let mut line = rest.into_iter().take_while(|it| now - it.since >= LINE_TOLD_AFTER);
+            let old = rest.into_iter().take_while(|it| now - it.since >= LINE_TOLD_AFTER);
+            // A block whose parent never comes would stay the oldest for good.
+            let mut slots = BTreeSet::new();
+            let (line, early): (Vec<_>, Vec<_>) = old.partition(|it| {
+                let block = &it.block.message;
+                let Some(parent) = block.parent else { return true };
+                (slots.contains(&parent.slot) || !ledger.lacks_parent(block))
+                    && slots.insert(block.slot)
+            });
+            let mut line = line.into_iter();
             oldest.extend(line.by_ref().filter(is_unlogged).take(OWN_PLACES.max(free)));
-            asked.extend(line);
+            asked.extend(line.chain(early));
         }
         at_risk.sort_by_key(|it| Reverse(it.risk));
         oldest.sort_by_key(|it| it.since);

@@ -116,6 +116,10 @@ impl<'a> Dispute<'a> {
             Decision::Accept => {
                 "It was accepted, since no backer was refuted and no objection stood.".into()
             }
+            _ if verdict.is_orphan() => {
+                "No objection stood, but it was rejected, since it could not be next in its chain."
+                    .into()
+            }
             _ if verdict.reason == Some(Reason::Unavailable) => {
                 "It was rejected, since too many validators could not run it.".into()
             }

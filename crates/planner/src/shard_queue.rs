@@ -2,7 +2,7 @@
 //!
 //! The oldest goes first. But a backlog that cannot keep its minute must not make every later block
 //! miss it too, so those overtake it. Waits are only the word of peers, and slots need not rise, so
-//! neither alone may decide.
+//! neither alone may decide. But where blocks name their parents, slots do rise and none can overtake.
 
 use crate::{settings::Settings, turns::History};
 use lattice_ledger::{Ledger, SlotRisk};
@@ -35,6 +35,7 @@ pub(crate) struct ShardQueue<'a> {
     blocks: Vec<Waiting<'a>>,
     /// The lanes' time for all shards' waiting blocks.
     work_us: u64,
+    is_chain: bool,
 }
 
 impl<'a> ShardQueue<'a> {
@@ -52,17 +53,27 @@ impl<'a> ShardQueue<'a> {
         let mut blocks: Vec<_> = waits.iter().map(waiting).collect();
         blocks
             .sort_by_key(|it| (Reverse(it.wait_us.saturating_sub(settings.same_wait_us)), it.slot));
-        Self { settings, history, blocks, work_us }
+        let is_chain = waits.first().is_some_and(|((shard, _), _)| ledger.head(*shard).is_some());
+        if is_chain {
+            blocks.sort_by_key(|it| it.slot);
+        }
+        Self { settings, history, blocks, work_us, is_chain }
     }
 
     pub fn keep_only_the_newest(&mut self) {
+        if self.is_chain {
+            return self.blocks.truncate(1);
+        }
         let kept = self.most_at_risk().unwrap_or(self.blocks.len().saturating_sub(1));
         self.blocks = self.blocks.drain(kept..).take(1).collect();
     }
 
     /// The slot to log next. No block overtakes into a place that is kept.
     pub fn next(&mut self, is_place_kept: bool) -> Option<u32> {
-        let place = self.most_at_risk().or_else(|| self.in_turn(is_place_kept))?;
+        let place = match self.is_chain {
+            true => self.blocks.first().map(|_| 0)?,
+            false => self.most_at_risk().or_else(|| self.in_turn(is_place_kept))?,
+        };
         let Waiting { slot, risk, .. } = self.blocks.remove(place);
         self.blocks.iter_mut().filter(|it| it.risk == risk).for_each(|it| it.risk = None);
         self.history.note(slot);

@@ -31,7 +31,7 @@ pub enum Change {
     },
     /// All the rules, as they are to be. It leaves the numbers of validators and shards as it finds them.
     Rules(Rules),
-    /// A change of stake, or whatever else a later protocol can change. It leaves the keys, the
+    /// A change of a stake or a head, or whatever else a later protocol can change. It leaves the keys, the
     /// shards and these rules as they are, so a client need only hash it.
     Extension(Extension),
     /// A shard with the next number, or a retired one that opens again with its slots as they were.
@@ -224,6 +224,9 @@ impl Change {
             {
                 Err(ChangeError::UnknownShard(shard))
             }
+            _ if let Some(it) = self.new_head().filter(|it| it.shard >= rules.shards) => {
+                Err(ChangeError::UnknownShard(it.shard))
+            }
             (Self::AddShard { shard: MAX_SHARDS.., .. }, _) => Err(ChangeError::TooManyShards),
             (Self::Rules(new), _) => new.validate_v1().map_err(ChangeError::Rules),
             _ => Ok(()),
@@ -274,6 +277,7 @@ impl Change {
             }
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
             _ if self.expiry().is_some() || *self == Payroll.into() => Ok(()),
+            _ if self.new_head().is_some() => Ok(()),
             _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
             _ if Election::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {
@@ -413,9 +417,12 @@ impl Motion {
         } else {
             // It may set the stake of a seat that it adds.
             let adds = |id| self.changes.iter().any(|it| it.occupancy() == Some((id, true)));
-            self.changes
-                .iter()
-                .try_for_each(|it| it.fits(rules, |id| seats.contains(id) || adds(id)))
+            // And the head of a shard that it has added.
+            let fits = |(at, it): (usize, &Change)| {
+                let grown = it.new_head().map(|_| rules.after(&self.changes[..at]));
+                it.fits(grown.as_ref().unwrap_or(rules), |id| seats.contains(id) || adds(id))
+            };
+            self.changes.iter().enumerate().try_for_each(fits)
         }
     }
 }

@@ -1,5 +1,5 @@
-//! What a header's `snapshot` commits to. A client can open three parts of it without the snapshot
-//! itself: the stakes, the counts of work, and the changes with which an era ends.
+//! What a header's `snapshot` commits to. A client can open four parts of it without the snapshot
+//! itself: the stakes, the counts of work, the heads, and the changes with which an era ends.
 
 use crate::{Digest, Finality, Handover, HexBytes, ProofError, Succession};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ pub const SNAPSHOT_HEIGHTS: u64 = 64;
 const TAG: &[u8] = b"lattice-snapshot";
 /// Nor does the ledger of any protocol, for the same reason.
 const WORK_TAG: &[u8] = b"lattice-work";
+const HEADS_TAG: &[u8] = b"lattice-heads";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -31,6 +32,8 @@ pub struct SnapshotParts<'a> {
     pub encoded: &'a [u8],
     /// The digest of that, if the snapshot also commits to counts of work.
     pub beside_work: Option<Digest>,
+    /// If it commits to heads too: the digests of the counts of work, and of `encoded`.
+    pub beside_heads: Option<(Digest, Digest)>,
 }
 
 impl<'a> SnapshotParts<'a> {
@@ -41,14 +44,19 @@ impl<'a> SnapshotParts<'a> {
         let (work, encoded) =
             rest.strip_prefix(WORK_TAG).and_then(<[u8]>::split_first_chunk).unzip();
         let encoded = encoded.unwrap_or(rest);
-        let ledger = Digest::of(&[encoded]);
+        let (heads, after_heads) =
+            encoded.strip_prefix(HEADS_TAG).and_then(<[u8]>::split_first_chunk).unzip();
+        let encoded = after_heads.unwrap_or(encoded);
+        let rest = Digest::of(&[encoded]);
+        let ledger = heads.map_or(rest, |&heads| Checkpoint::ledger_of(&HexBytes(heads), &rest));
         let checkpoint = Checkpoint {
             height: u64::from_be_bytes(*height),
             stakes: HexBytes(stakes),
             changes: HexBytes(changes),
             state: work.map_or(ledger, |&work| Checkpoint::state_of(&HexBytes(work), &ledger)),
         };
-        Some(Self { checkpoint, encoded, beside_work: work.and(Some(ledger)) })
+        let beside_heads = heads.and(work).map(|&work| (HexBytes(work), rest));
+        Some(Self { checkpoint, encoded, beside_work: work.and(Some(ledger)), beside_heads })
     }
 }
 
@@ -70,6 +78,16 @@ impl Checkpoint {
     /// The verifiers of earlier releases never open `state`, so the counts of work go in there.
     pub fn state_of(work: &Digest, ledger: &Digest) -> Digest {
         Digest::of(&[&Self::work_head(work), &ledger.0])
+    }
+
+    /// What comes after [`Self::work_head`], from protocol 7 on. See [`Self::root_of_heads`].
+    pub fn heads_head(root: &Digest) -> Vec<u8> {
+        [HEADS_TAG, &root.0].concat()
+    }
+
+    /// Nor do they open the ledger's digest, so the heads go in there.
+    pub fn ledger_of(heads: &Digest, rest: &Digest) -> Digest {
+        Digest::of(&[&Self::heads_head(heads), &rest.0])
     }
 
     pub fn digest(&self) -> Digest {

@@ -1,8 +1,8 @@
 //! The genesis file: a network's rules and keys.
 
 use crate::{
-    Anchor, Digest, HexBytes, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION, Rules,
-    RulesError, Secret, ValidatorId, Weighing, points,
+    Anchor, Digest, HeadChange, HexBytes, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION,
+    Parent, Rules, RulesError, Secret, ValidatorId, Weighing, points,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -56,6 +56,10 @@ pub struct Genesis {
     /// Each shard's producer's Ed25519 key.
     #[schema(value_type = Vec<String>)]
     pub producers: Vec<HexBytes<32>>,
+    /// By shard, the parent that its first block must name. Left out if no shard began with a head.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Parent>)]
+    pub heads: BTreeMap<u16, Parent>,
     /// One for each time that history was given up, oldest first. They are no part of the network's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub anchors: Vec<Anchor>,
@@ -77,6 +81,8 @@ pub enum GenesisError {
         "stakes must list one amount for each validator, from 1 to {MAX_AMOUNT}, and need protocol version 5 or later"
     )]
     Stakes,
+    #[error("heads must be those of listed shards, and need protocol version 7 or later")]
+    Heads,
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
     #[error("the key of {0} {1} is not a valid public key")]
@@ -107,6 +113,7 @@ impl Genesis {
             stakes: Vec::new(),
             producers: (0..rules.shards).map(producer).collect(),
             rules,
+            heads: BTreeMap::new(),
             anchors: Vec::new(),
             moved: BTreeMap::new(),
         }
@@ -114,6 +121,15 @@ impl Genesis {
 
     /// The network's id, which every signature covers, directly or through a history's id.
     pub fn id(&self) -> Digest {
+        let bytes = |(&shard, &head): (_, _)| HeadChange { shard, head: Some(head) }.to_bytes();
+        let heads = Vec::from_iter(self.heads.iter().flat_map(bytes));
+        match self.id_without_heads() {
+            id if heads.is_empty() => id,
+            id => Digest::of(&[b"lattice-linked-genesis", &id.0, &heads]),
+        }
+    }
+
+    fn id_without_heads(&self) -> Digest {
         let stakes = Vec::from_iter(self.stakes.iter().flat_map(|stake| stake.to_be_bytes()));
         match self.id_without_stakes() {
             id if stakes.is_empty() => id,
@@ -181,6 +197,9 @@ impl Genesis {
             && self.stakes.iter().all(|stake| (1..=MAX_AMOUNT).contains(stake));
         if !self.stakes.is_empty() && !are_stakes {
             return Err(GenesisError::Stakes);
+        }
+        if self.heads.keys().any(|&shard| shard >= self.rules.shards || self.version < 7) {
+            return Err(GenesisError::Heads);
         }
         let mut owners = HashMap::new();
         for (index, Member { identity, .. }) in self.validators.iter().enumerate() {

@@ -2,6 +2,7 @@
 
 use crate::{Block, BlockRef, Digest, HexBytes, Signed, Statement};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
 
 const PARENT_TAG: u8 = 1;
@@ -31,6 +32,34 @@ impl Parent {
         let (&result, rest) = rest.split_first_chunk()?;
         let (digest, result) = (HexBytes(digest), HexBytes(result));
         Some((Self { slot: u32::from_be_bytes(slot), digest, result }, rest))
+    }
+}
+
+/// As `SLOT:DIGEST:RESULT`.
+impl fmt::Display for Parent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.slot, self.digest, self.result)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it must be SLOT:DIGEST:RESULT, or only the RESULT from which a new chain starts; a digest and a result have 64 hexadecimal digits"
+)]
+pub struct ParentError;
+
+/// A result alone stands for slot 0 and a digest of zeros.
+impl FromStr for Parent {
+    type Err = ParentError;
+
+    fn from_str(text: &str) -> Result<Self, ParentError> {
+        let parse = || match text.split(':').collect::<Vec<_>>()[..] {
+            [result] => Some((0, Digest::default(), result)),
+            [slot, digest, result] => Some((slot.parse().ok()?, digest.parse().ok()?, result)),
+            _ => None,
+        };
+        let (slot, digest, result) = parse().ok_or(ParentError)?;
+        Ok(Self { slot, digest, result: result.parse().map_err(|_| ParentError)? })
     }
 }
 

@@ -85,12 +85,12 @@ fn show(ledger: &Ledger, planner: &Planner) {
          {} written off, {} named, {} runs asked for each; the newest skips {:?}",
         since_start(ledger.now_us()).as_secs(),
         ledger.verdict_count(),
-        ledger.open_blocks().len(),
+        ledger.open_blocks().count(),
         ledger.disputes().count(),
         oldest_us.unwrap_or(0) / 1_000_000,
         ledger.seats().ids().filter(|&id| planner.is_written_off(id)).count(),
         planner.skipped().len(),
-        ledger.open_blocks().map(asked).sum::<usize>() / ledger.open_blocks().len().max(1),
+        ledger.open_blocks().map(asked).sum::<usize>() / ledger.open_blocks().count().max(1),
         newest.map(|open| open.order.walks.each_ref().map(|list| list.len())).unwrap_or_default(),
     );
 }

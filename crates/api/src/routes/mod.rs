@@ -71,6 +71,7 @@ where
         .routes(routes!(proofs::list_handovers))
         .routes(routes!(proofs::get_stakes))
         .routes(routes!(proofs::get_work))
+        .routes(routes!(proofs::get_heads))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_live))
         .routes(routes!(get_openapi))

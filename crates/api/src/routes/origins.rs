@@ -14,9 +14,11 @@ const ANYONE: [(HeaderName, &str); 1] = [(header::ACCESS_CONTROL_ALLOW_ORIGIN, "
 
 fn is_open(method: &[u8], path: &str) -> bool {
     match (method, path) {
-        (b"GET", "/v1/verdicts" | "/v1/events" | "/v1/handovers" | "/v1/stakes" | "/v1/work") => {
-            true
-        }
+        (
+            b"GET",
+            "/v1/verdicts" | "/v1/events" | "/v1/handovers" | "/v1/stakes" | "/v1/work"
+            | "/v1/heads",
+        ) => true,
         (b"GET", _) => path.starts_with("/v1/verdicts/"),
         (b"POST", "/v1/blocks" | "/v1/reports") => true,
         _ => false,

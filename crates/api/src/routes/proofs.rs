@@ -1,4 +1,4 @@
-//! What a header's snapshot proves: the changes that end an era, the stakes and the work.
+//! What a header's snapshot proves: the changes that end an era, the stakes, the work and the heads.
 
 use super::{extract::Query, verdicts::ProofQuery};
 use crate::{
@@ -7,7 +7,7 @@ use crate::{
     wire::{ErrorBody, ErrorCode, HandoverPage},
 };
 use axum::{Json, extract::State};
-use lattice_protocol::{StakeProof, WorkProof};
+use lattice_protocol::{HeadProof, StakeProof, WorkProof};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -70,6 +70,26 @@ pub async fn get_work(
     history()?;
     let mut proof = desk.source.work().await?.ok_or_else(|| {
         ErrorCode::NotFinal.because("work is proved every 64 heights, and has not been yet")
+    })?;
+    proof.handovers = history()?.carried(&proof.finality.header, query.known_handovers)?;
+    Ok(Json(proof))
+}
+
+/// Every shard's head at the latest snapshot, with its proof
+#[utoipa::path(get, path = "/v1/heads", tag = "ledger", params(ProofQuery),
+    responses(
+        (status = 200, description = "At most 64 heights old", body = HeadProof),
+        (status = 404, description = "`not-final`: there is no snapshot of protocol 7 yet", body = ErrorBody),
+    ),
+)]
+pub async fn get_heads(
+    State(desk): State<Desk>,
+    Query(query): Query<ProofQuery>,
+) -> Result<Json<HeadProof>, ErrorBody> {
+    let history = || desk.source.serving(&|_| false);
+    history()?;
+    let mut proof = desk.source.heads().await?.ok_or_else(|| {
+        ErrorCode::NotFinal.because("heads are proved every 64 heights, and have not been yet")
     })?;
     proof.handovers = history()?.carried(&proof.finality.header, query.known_handovers)?;
     Ok(Json(proof))

@@ -96,7 +96,7 @@ pub async fn list_open_blocks(
     _: Query<NoKeys>,
 ) -> Result<Json<OpenBlockList>, ErrorBody> {
     let history = api.history()?;
-    let blocks = history.ledger().open_blocks().map(OpenBlock::from).collect();
+    let blocks = OpenBlock::all(history.ledger(), |_| true);
     Ok(Json(OpenBlockList { time_us: history.ledger().now_us(), blocks }))
 }
 
@@ -118,6 +118,9 @@ pub async fn get_progress(
     history.rule_out_lapse(shard, slot)?;
     Ok(Json(match history.ledger().open_block(shard, slot) {
         Some(open) => api.progress_of_open(&history, open),
+        None if let Some(waiting) = history.ledger().waiting_block(shard, slot) => {
+            api.progress_of_waiting(&history, waiting)
+        }
         None => api.progress_of_verdict(&history.verdict_of_logged(shard, slot)?),
     }))
 }

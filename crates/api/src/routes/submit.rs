@@ -16,7 +16,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use lattice_ledger::{Admissibility, OpenBlock, Refusal};
+use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::{BlockRef, Entry, Evidence, Manifest, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
 use tokio::time::{Instant, timeout_at};
@@ -27,7 +27,7 @@ type Answer = Result<Receipt, ErrorBody>;
 #[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Manifest>,
     responses(
         (status = 200, description = "`counted` or `repeat`: it will get a verdict", body = Receipt),
-        (status = 202, description = "`pending`: send it again. With `\"waits_for\": \"data\"` it is in the log, but may lapse", body = Receipt),
+        (status = 202, description = "`pending`: send it again. With `\"waits_for\": \"data\"` it is in the log, but may lapse. With `\"parent\"` it waits for an ancestor", body = Receipt),
         (status = 403, description = "`bad-signature`", body = ErrorBody),
         (status = 409, description = "`slot-taken`: another block has this shard and slot", body = ErrorBody),
         (status = 422, description = "`refused` by the ledger", body = ErrorBody),
@@ -102,13 +102,13 @@ async fn take_block(api: &Api, signed: Signed<Manifest>, deadline: Instant) -> A
     receipt(block, admissibility)
 }
 
-/// B9: a block may lapse until it has a class or a dispute, and a 200 would promise its verdict.
+/// B9, H6: a block may lapse until it has a dispute, or it and its ancestors have classes. And a 200 would promise its verdict.
 async fn once_sure_of_a_verdict(api: &Api, receipt: Receipt, deadline: Instant) -> Answer {
     let block @ BlockRef { shard, slot, .. } = receipt.block;
     if receipt.status == Outcome::Pending {
         return Ok(receipt);
     }
-    let may_lapse = |it: &History| it.ledger().open_block(shard, slot).map(OpenBlock::may_lapse);
+    let may_lapse = |it: &History| it.ledger().may_lapse(shard, slot);
     _ = timeout_at(deadline, shown(api, |history| may_lapse(history) != Some(true))).await;
     let history = History::of(&api.node);
     // The node may know of a verdict that it has yet to fetch, but one request more will find that.
@@ -117,7 +117,10 @@ async fn once_sure_of_a_verdict(api: &Api, receipt: Receipt, deadline: Instant) 
         None => history.find(shard, slot)?.is_some(),
     };
     let has_lapsed = history.ledger().lapsed_block(shard, slot).is_some();
-    let waits_for = (may_lapse(&history).is_some() || has_lapsed).then_some(WaitsFor::Data);
+    let waits_for = match history.ledger().waiting_block(shard, slot) {
+        Some(_) => Some(WaitsFor::Parent),
+        None => (may_lapse(&history).is_some() || has_lapsed).then_some(WaitsFor::Data),
+    };
     Ok(if is_sure { receipt } else { Receipt { waits_for, ..Receipt::pending(block) } })
 }
 
@@ -134,7 +137,12 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
         admissibility = settle(api, history, entry, deadline).await?;
         // The block closed while this report waited, and a copy of it may have counted first.
         if admissibility == Some(Admissibility::Late) {
-            let verdict = History::of(&api.node).find(report.block.shard, report.block.slot)?;
+            let history = History::of(&api.node);
+            // Only its verdict will show whether this report has counted.
+            if history.ledger().waiting_block(report.block.shard, report.block.slot).is_some() {
+                return receipt(report.block, None);
+            }
+            let verdict = history.find(report.block.shard, report.block.slot)?;
             admissibility = Some(admissibility_in_closed_slot(verdict.as_ref(), &report));
         }
     }
@@ -191,6 +199,9 @@ fn life_of(history: &History, block: BlockRef) -> Result<Option<RangeInclusive<u
     if let Some(open) = history.ledger().open_block(block.shard, block.slot) {
         return Ok((open.reference == block).then_some(open.logged_us..=u64::MAX));
     }
+    if let Some(waiting) = history.ledger().waiting_block(block.shard, block.slot) {
+        return Ok((waiting.reference == block).then_some(waiting.logged_us..=u64::MAX));
+    }
     let verdict = history.find(block.shard, block.slot)?.filter(|found| found.block() == block);
     Ok(verdict.map(|verdict| verdict.logged_us..=verdict.closed_us))
 }
@@ -242,12 +253,16 @@ fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Rece
         Some(Admissibility::UnknownBlock) => {
             return Err(fail(ErrorCode::UnknownBlock, &"no block is in the log"));
         }
+        Some(Admissibility::Refused(Refusal::ParentUnknown)) => {
+            return Ok(Receipt { waits_for: Some(WaitsFor::Parent), ..Receipt::pending(block) });
+        }
         Some(Admissibility::Refused(refusal)) => {
             let code = match refusal {
                 Refusal::OtherBlock => ErrorCode::SlotTaken,
-                Refusal::ShardBusy | Refusal::ShardInDebt | Refusal::ShardLacksData => {
-                    ErrorCode::Busy
-                }
+                Refusal::ChainHeldUp
+                | Refusal::ShardBusy
+                | Refusal::ShardInDebt
+                | Refusal::ShardLacksData => ErrorCode::Busy,
                 _ => ErrorCode::Refused,
             };
             return Err(fail(code, &refusal));

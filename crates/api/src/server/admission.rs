@@ -87,7 +87,8 @@ fn cost(method: &Method, path: &str) -> u32 {
         "/health" | "/live" => 1,
         _ if path.starts_with("/v1/blocks/") => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
-        "/v1/motions" | "/v1/handovers" | "/v1/stakes" | "/v1/work" | "/v1/history" => 20,
+        "/v1/motions" | "/v1/handovers" | "/v1/stakes" | "/v1/work" | "/v1/heads"
+        | "/v1/history" => 20,
         _ => 4,
     }
 }
@@ -100,7 +101,7 @@ fn weight(method: &Method, path: &str) -> Weight {
         "/v1/proofs" => Weight::Proof,
         _ if method == Method::POST => Weight::Lookup,
         // A follower waits for its upstream.
-        "/v1/stakes" | "/v1/work" => Weight::Lookup,
+        "/v1/stakes" | "/v1/work" | "/v1/heads" => Weight::Lookup,
         // These take their turns once they know how much they have to read.
         "/v1/events" | "/v1/history" => Weight::Light,
         "/v1/status" | "/metrics" | "/v1/blocks" | "/v1/alarms" => Weight::Light,

@@ -32,6 +32,9 @@ pub fn verdict_cause(verdict: &Verdict) -> &'static str {
         (Decision::Accept, ..) => {
             "It was accepted, since its checkers voted for it and no one staked an objection."
         }
+        _ if verdict.is_orphan() => {
+            "It was rejected as an orphan, since it could not be the next block of its shard's chain."
+        }
         (_, Some(Reason::Refused), _) => {
             "It was rejected, since the validators who ran it would not vouch for it."
         }

@@ -275,6 +275,10 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
         Change::Extension(_) if let Some(it) = Election::named_by(std::slice::from_ref(change)) => {
             format!("the seats go to an elected set, by the changes with the digest {}", it.slate)
         }
+        Change::Extension(_) if let Some(it) = change.new_head() => match it.head {
+            Some(head) => format!("shard {}'s head becomes {head}", it.shard),
+            None => format!("shard {} loses its head, and takes blocks without parents", it.shard),
+        },
         Change::Extension(_) if *change == Payroll.into() => {
             "these changes of stake are the roster's next payments".into()
         }

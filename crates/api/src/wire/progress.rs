@@ -61,6 +61,7 @@ pub struct Progress {
     pub digest: Digest,
     pub step: Step,
     /// `data` while it can get no further without that, and otherwise absent. It then `awaits` those who lack the data.
+    /// `parent` once it only waits for its parent's verdict.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub waits_for: Option<WaitsFor>,
@@ -107,7 +108,11 @@ pub struct Progress {
 impl Progress {
     /// Its step in a few words for people.
     pub fn standing(&self) -> String {
-        self.waits_for.map_or(super::word(&self.step), |_| "waiting for data".into())
+        match self.waits_for {
+            None => super::word(&self.step),
+            Some(WaitsFor::Parent) => "waiting for its parent".into(),
+            Some(_) => "waiting for data".into(),
+        }
     }
 
     /// Adds the wait before logging, if that is known, to a time that counts from logging.

@@ -48,6 +48,8 @@ impl Receipt {
 pub enum WaitsFor {
     /// The block is in the log, but lapses unless the validators get its data.
     Data,
+    /// Its parent is not in the log, or has no verdict yet.
+    Parent,
     /// A follower answers 200 only once it has the block's verdict. Send it again until then, or
     /// read `hint`, or send it to a validator.
     Proof,

@@ -28,6 +28,10 @@ pub struct ShardEntry {
 pub struct ShardState {
     /// It takes no new blocks.
     pub retired: bool,
+    /// The last accepted block of its chain, without a proof. Left out if its blocks name no parents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub head: Option<lattice_protocol::Parent>,
     /// Bad blocks hold half of its places or more, so new ones wait or get 503.
     pub held: bool,
     pub open_blocks: usize,

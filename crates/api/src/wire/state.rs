@@ -134,13 +134,13 @@ pub struct OpenBlock {
     pub deadline_us: Option<u64>,
     /// Reports counted so far.
     pub report_count: usize,
-    /// Votes so far, passes included.
+    /// Votes so far, passes included. It is 0 once an undisputed block only waits for its parent.
     #[serde(default)]
     pub vote_count: usize,
     /// Those who say that they wait for its data. That is no vote.
     #[serde(default)]
     pub lacking_count: usize,
-    /// `data` if it can get no further without them, and otherwise absent.
+    /// `data` if it can get no further without them, `parent` if it only waits for its parent's verdict, and otherwise absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub waits_for: Option<super::WaitsFor>,
@@ -276,7 +276,43 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             report_count: open.evidence.len(),
             vote_count: open.count_votes(Vote::is_cast),
             lacking_count: open.count_lacking(),
-            waits_for: open.waits_for_data().then_some(super::WaitsFor::Data),
+            waits_for: super::WaitsFor::of(open),
         }
+    }
+}
+
+impl super::WaitsFor {
+    pub(crate) fn of(open: &lattice_ledger::OpenBlock) -> Option<Self> {
+        open.waits_for_data().then_some(Self::Data).or(open.awaits_parent().then_some(Self::Parent))
+    }
+}
+
+impl From<&lattice_ledger::WaitingBlock> for OpenBlock {
+    fn from(waiting: &lattice_ledger::WaitingBlock) -> Self {
+        Self {
+            shard: waiting.reference.shard,
+            slot: waiting.reference.slot,
+            digest: waiting.reference.digest,
+            phase: Phase::Checking,
+            logged_us: waiting.logged_us,
+            disputed_us: None,
+            deadline_us: None,
+            report_count: waiting.reports.len(),
+            vote_count: 0,
+            lacking_count: 0,
+            waits_for: Some(super::WaitsFor::Parent),
+        }
+    }
+}
+
+impl OpenBlock {
+    /// Of the shards that `is_wanted`, by shard and slot.
+    pub fn all(ledger: &lattice_ledger::Ledger, is_wanted: impl Fn(u16) -> bool) -> Vec<Self> {
+        let open = ledger.open_blocks().chain(ledger.waiting_disputes());
+        let open = open.filter(|it| is_wanted(it.block.shard)).map(Self::from);
+        let waiting = ledger.waiting_blocks().filter(|it| is_wanted(it.block.shard));
+        let mut all = Vec::from_iter(open.chain(waiting.map(Self::from)));
+        all.sort_by_key(|it| (it.shard, it.slot));
+        all
     }
 }

@@ -27,9 +27,12 @@ pub struct VerdictSummary {
     #[schema(nullable = false)]
     pub block: Option<Box<Manifest>>,
     pub decision: Decision,
-    /// Null on an acceptance, and on verdicts of protocols 1 and 2.
+    /// Null on an acceptance, on the rejection of an orphan, and on verdicts of protocols 1 and 2.
     #[serde(default)]
     pub reason: Option<Reason>,
+    /// It was rejected only because it could not be the next block of its shard's chain. Left out if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub orphan: bool,
     pub slashed: Vec<ValidatorId>,
     /// Only a verdict of protocol 1 lacks this key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -54,6 +57,7 @@ impl From<&Verdict> for VerdictSummary {
             block: verdict.statement().map(Box::new),
             decision: verdict.decision,
             reason: verdict.reason,
+            orphan: verdict.is_orphan(),
             slashed: verdict.slashed.clone(),
             penalties: verdict.penalties.clone(),
             alarm: verdict.alarm,

@@ -12,8 +12,8 @@ use lattice_api::{
     wire::{ErrorBody, Status},
 };
 use lattice_protocol::{
-    Certificate, Change, Checkpoint, Committee, Digest, Finality, Genesis, Handover, Header, Rules,
-    Secret, StakeProof, Verdict, VoteKind, WorkProof,
+    Certificate, Change, Checkpoint, Committee, Digest, Finality, Genesis, Handover, HeadProof,
+    Header, Rules, Secret, StakeProof, Verdict, VoteKind, WorkProof,
 };
 use lattice_store::{Archive, Disk, StoredSuccession};
 use std::{
@@ -198,6 +198,10 @@ impl Source for Mock {
     }
 
     fn work(&self) -> BoxFuture<'_, Result<Option<WorkProof>, ErrorBody>> {
+        async { Ok(None) }.boxed()
+    }
+
+    fn heads(&self) -> BoxFuture<'_, Result<Option<HeadProof>, ErrorBody>> {
         async { Ok(None) }.boxed()
     }
 

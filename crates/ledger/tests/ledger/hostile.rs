@@ -82,7 +82,7 @@ proptest! {
             verdicts.extend(effects.verdicts);
         }
 
-        prop_assert_eq!(net.ledger.open_blocks().len(), 0);
+        prop_assert_eq!(net.ledger.open_blocks().count(), 0);
         let slots: BTreeSet<_> = verdicts.iter().map(|v| (v.shard, v.slot)).collect();
         prop_assert_eq!(slots.len(), verdicts.len());
         for (sequence, verdict) in verdicts.into_iter().enumerate() {

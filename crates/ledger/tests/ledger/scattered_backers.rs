@@ -45,7 +45,7 @@ fn lone_liars_make_everyone_run_only_one_block_at_a_time() {
         net.report_all(&[liar], block, valid(400));
         entries.extend(net.silent(block)[..40].iter().map(|&by| read(by, block, timeout())));
     }
-    assert_eq!((net.log(&entries).verdicts.len(), net.ledger.open_blocks().len()), (19, 1));
+    assert_eq!((net.log(&entries).verdicts.len(), net.ledger.open_blocks().count()), (19, 1));
 }
 
 /// Their dispute would take lanes from the other. Leaders may still ask a quorum to vote on it (W8).

@@ -16,7 +16,8 @@ use bytes::Bytes;
 use lattice_ledger::Ledger;
 use lattice_ordering::Batch;
 use lattice_protocol::{
-    Checkpoint, Digest, Header, SnapshotParts, Verdict, Work, WorkProof, merkle::Frontier,
+    Checkpoint, Digest, HeadProof, Header, Parent, SnapshotParts, Verdict, Work, WorkProof,
+    merkle::Frontier,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -46,21 +47,26 @@ impl Snapshot {
     }
 }
 
-/// The stakes and the counts of work that a snapshot's digest commits to.
+/// The stakes, the counts of work and the heads that a snapshot's digest commits to.
 #[derive(Debug)]
 pub struct Stakes {
     pub checkpoint: Checkpoint,
     pub stakes: Vec<u64>,
     /// With the ledger's digest. `None` before protocol 5.
     work: Option<(Vec<Work>, Digest)>,
+    heads: Vec<Option<Parent>>,
+    /// See [`SnapshotParts::beside_heads`]. `None` before protocol 7.
+    beside_heads: Option<(Digest, Digest)>,
 }
 
 impl Stakes {
     /// `None` for a snapshot of protocol 1.
     fn of(snapshot: &[u8], ledger: &Ledger) -> Option<Arc<Self>> {
-        let SnapshotParts { checkpoint, beside_work, .. } = SnapshotParts::read(snapshot)?;
+        let SnapshotParts { checkpoint, beside_work, beside_heads, .. } =
+            SnapshotParts::read(snapshot)?;
         let work = beside_work.map(|digest| (ledger.all_work().collect(), digest));
-        Some(Arc::new(Self { checkpoint, stakes: stakes_in(ledger).collect(), work }))
+        let (stakes, heads) = (stakes_in(ledger).collect(), ledger.heads().collect());
+        Some(Arc::new(Self { checkpoint, stakes, work, heads, beside_heads }))
     }
 }
 
@@ -71,6 +77,23 @@ impl Settled {
         let Checkpoint { height, stakes, changes, .. } = snapshot.checkpoint;
         let (work, ledger) = snapshot.work.clone()?;
         Some(WorkProof { height, work, stakes, changes, ledger, finality, handovers: Vec::new() })
+    }
+
+    /// Likewise.
+    pub fn head_proof(&self) -> Option<HeadProof> {
+        let (finality, snapshot) = (self.finality.clone()?, self.stakes.as_deref()?);
+        let Checkpoint { height, stakes, changes, .. } = snapshot.checkpoint;
+        let (heads, (work, rest)) = (snapshot.heads.clone(), snapshot.beside_heads?);
+        Some(HeadProof {
+            height,
+            heads,
+            stakes,
+            changes,
+            work,
+            rest,
+            finality,
+            handovers: Vec::new(),
+        })
     }
 }
 

@@ -48,6 +48,7 @@ impl Hashed {
                 let changes = Change::digest_of(ledger.handover().unwrap_or_default());
                 let mut head = Checkpoint::head(height, &stakes, &changes);
                 head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
+                head.extend(Checkpoint::heads_head(&Checkpoint::root_of_heads(ledger.heads())));
                 postcard::to_extend(&(ledger, verdicts), head)
                     .expect("a ledger is plain data")
                     .into()
@@ -68,7 +69,9 @@ impl State {
         };
         let ledger = FrozenLedger::genesis(genesis).map(Hashed::Frozen).unwrap_or_else(|| {
             let ledger = Ledger::new(&genesis.rules).with_reference(genesis.reference_probe_ns);
-            Hashed::Current(Arc::new(ledger.with_stakes(&genesis.stakes)))
+            Hashed::Current(Arc::new(
+                ledger.with_stakes(&genesis.stakes).with_heads(&genesis.heads),
+            ))
         });
         Self::at(header, ledger, verdicts, now)
     }

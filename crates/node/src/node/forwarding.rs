@@ -61,7 +61,7 @@ impl Node {
         let (ledger, committee) = (&self.chain.tip().ledger, &self.seat.committee);
         let (count, changes, is_signed) = match &mut offer {
             Message::Entries(entries) => {
-                entries.retain(|entry| ledger.wants(entry));
+                entries.retain(|entry| ledger.may_want(entry));
                 entries.truncate(MOST_FORWARDED);
                 (entries.len(), 0, committee.verify_entries(entries))
             }

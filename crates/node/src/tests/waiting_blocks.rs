@@ -193,3 +193,18 @@ fn a_block_of_a_shard_that_the_ledger_has_yet_to_add_is_not_told_of() {
     line.join(early, &behind, now);
     assert_eq!(told(&mut line, 1, &behind, now + 30 * SECOND), []);
 }
+
+#[test]
+fn a_block_whose_parent_never_comes_is_told_only_while_its_client_asks() {
+    let Entry::Block(Signed { message, signature }) = block(0, 0, 1) else { unreachable!() };
+    let linked = ledger(1, &[]).with_heads(&[(0, message.as_parent())].into());
+    let child =
+        |parent: Manifest, slot| Manifest { slot, parent: Some(parent.as_parent()), ..message };
+    let (first, stray) = (child(message, 1), child(child(message, 8), 9));
+    let (mut line, start) = (WaitingBlocks::default(), Instant::now());
+    for message in [stray, first, child(first, 2)] {
+        line.join(Signed { message, signature }, &linked, start);
+    }
+    assert_eq!(told(&mut line, 1, &linked, start + 2 * SECOND), [(1, 2), (2, 2), (9, 2)]);
+    assert_eq!(told(&mut line, 2, &linked, start + 9 * SECOND), [(1, 9), (2, 9)]);
+}

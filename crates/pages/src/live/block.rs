@@ -22,7 +22,7 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause},
 };
 use lattice_ledger::{Ledger, OpenBlock, Vote};
-use lattice_protocol::{Alarm, Evidence, Rules, Verdict};
+use lattice_protocol::{Alarm, Evidence, Manifest, Rules, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -48,7 +48,7 @@ pub async fn page(
 fn stays_empty(history: &History, shard: u16, slot: u32) -> bool {
     let ledger = history.ledger();
     ledger.retired_shards().contains(&shard)
-        && ledger.open_block(shard, slot).is_none()
+        && ledger.undecided_line(shard, slot).next().is_none()
         && matches!(history.find(shard, slot), Ok(None))
 }
 
@@ -77,6 +77,10 @@ fn content(api: &Api, history: &History, shard: u16, slot: u32) -> Result<Conten
             &api.progress_of_open(history, block),
         )));
     }
+    if let Some(block) = ledger.waiting_block(shard, slot) {
+        let progress = api.progress_of_waiting(history, block);
+        return Ok(Content::live(waiting(title, &block.block, &progress)));
+    }
     history.rule_out_lapse(shard, slot)?;
     let verdict = history.verdict_of_logged(shard, slot)?;
     let progress = api.progress_of_verdict(&verdict);
@@ -98,6 +102,7 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
             p #summary { (progress.summary) }
             (votes(progress))
             (figures(&facts))
+            (statement(&block.block))
         }
         (timeline(progress))
         @if block.dispute().is_some() { section {
@@ -110,6 +115,32 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
             }
             (plot::dispute(ledger.rules_of(block), &block.evidence))
         } }
+    }
+}
+
+fn waiting(title: Markup, block: &Manifest, progress: &Progress) -> Markup {
+    html! {
+        section {
+            h2 { (title) " " span.badge.warn { (progress.standing()) } }
+            p #summary { (progress.summary) }
+            (votes(progress))
+            (figures(&[("In the log for", duration(progress.age_us))]))
+            (statement(block))
+        }
+        (timeline(progress))
+    }
+}
+
+fn statement(block: &Manifest) -> Markup {
+    html! {
+        p #statement .muted {
+            "Units " (block.units) " · salt " code { (block.salt) }
+            " · claimed result " code { (block.result) }
+            @if let Some(parent) = block.parent {
+                " · parent " code { (parent.digest) } " in "
+                a href=(block_path(block.shard, parent.slot)) { "slot " (parent.slot) }
+            }
+        }
     }
 }
 
@@ -167,12 +198,7 @@ fn closed(
             }
             (votes(progress))
             (figures(&facts))
-            @if let Some(block) = verdict.statement() {
-                p #statement .muted {
-                    "Units " (block.units) " · salt " code { (block.salt) }
-                    " · claimed result " code { (block.result) }
-                }
-            }
+            @if let Some(block) = verdict.statement() { (statement(&block)) }
             p.muted {
                 "Block " code { (verdict.digest) } " · "
                 a href={"/v1/verdicts/" (shard) "/" (slot)} { "JSON with proof" }

@@ -54,6 +54,12 @@ fn heading(entry: &ShardEntry) -> Markup {
     html! {
         h2 { "Shard " (entry.shard) " " (badges(entry)) }
         @if state.retired { p { "It is retired, and takes no new blocks." } }
+        @if let Some(head) = state.head {
+            p #head {
+                "Its blocks form a chain, whose head is in slot " (head.slot) " with the result "
+                code { (head.result) } ". " a href="/v1/heads" { "The proof" } " has the head of the latest snapshot."
+            }
+        }
         @if state.held { p { "Its bad blocks hold its places, so new ones wait or get 503." } }
         (figures(&[
             ("Median wait", wait(entry.median_wait_us)),

@@ -208,3 +208,49 @@ fn a_full_log_takes_a_younger_disputes_reports_before_readings_that_no_band_need
     assert_eq!(net.net.log(&entries).accepted.len(), 1);
     assert!(net.net.open(older).band.is_some());
 }
+
+fn linked() -> (Planned, Vec<Entry>) {
+    let (mut net, head) = (Planned::new(30, 3, 5), Manifest::from(block(0, 0)).as_parent());
+    net.net.ledger = net.net.ledger.clone().with_heads(&[(0, head)].into());
+    let child =
+        |parent: Parent| Manifest { parent: Some(parent), ..block(0, parent.slot + 1).into() };
+    let chain = std::iter::successors(Some(child(head)), |it| Some(child(it.as_parent())));
+    (net, chain.take(1100).map(|it| Entry::Block(signed(it))).collect())
+}
+
+#[test]
+fn a_child_waits_in_the_pool_for_its_parent_and_goes_into_the_same_batch() {
+    let (mut pool, (mut net, chain)) = (Pool::default(), linked());
+    pool.add(1, vec![chain[1]]);
+    assert_eq!(select(&mut pool, &net, ROOMY).entries, []);
+    pool.add(2, vec![chain[0]]);
+    let entries = select(&mut pool, &net, ROOMY).entries;
+    assert_eq!(entries, [chain[1], chain[0]]);
+    assert_eq!(net.act(|net| net.log(&entries)).logged.len(), 2);
+}
+
+#[test]
+fn a_chain_is_logged_from_its_front_whatever_has_waited_longest() {
+    let (mut pool, (net, chain)) = (Pool::default(), linked());
+    let waited = |(entry, nth): (&Entry, u64)| match *entry {
+        Entry::Block(block) => (block, nth * SECOND),
+        _ => unreachable!(),
+    };
+    pool.add_waiting(
+        1,
+        chain[..200].iter().zip(0..).map(waited).collect(),
+        net.net.ledger.now_us(),
+    );
+    let entries = select(&mut pool, &net, ROOMY).entries;
+    assert!(entries.len() >= 2 && chain.starts_with(&entries), "{entries:?}");
+}
+
+#[test]
+fn children_whose_parent_never_comes_take_no_room_from_their_peer() {
+    let (mut pool, (net, chain)) = (Pool::default(), linked());
+    pool.add(1, chain[2..].to_vec());
+    assert_eq!(select(&mut pool, &net, ROOMY).entries, []);
+    pool.add(1, vec![entry(1, 1, 1)]);
+    pool.add(2, vec![chain[0]]);
+    assert_eq!(select(&mut pool, &net, ROOMY).entries, [entry(1, 1, 1), chain[0]]);
+}

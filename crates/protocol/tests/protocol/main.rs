@@ -1,3 +1,4 @@
+mod chains;
 mod forgeries;
 mod genesis;
 mod histories;

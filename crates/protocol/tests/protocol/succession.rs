@@ -1,8 +1,8 @@
 use super::*;
 use lattice_protocol::{
-    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Entry, Extension, Handover,
-    IdentityError, Motion, Petition, PetitionError, ProofError, SignatureError, StakeChange,
-    StakeProof, Succession, Work, WorkError, WorkProof,
+    Approval, Change, ChangeError, Checkpoint, ERA_VIEWS, Entry, Extension, Handover, HeadChange,
+    HeadProof, IdentityError, Motion, Parent, Petition, PetitionError, ProofError, SignatureError,
+    StakeChange, StakeProof, Succession, Work, WorkError, WorkProof,
 };
 
 pub fn newcomer(nth: u16) -> Secret {
@@ -77,6 +77,23 @@ fn a_later_protocols_proof_holds_and_covers_what_this_build_cannot_read() {
         proof.handovers[0].changes[0] = Change::Extension(other.extension);
         assert_eq!(proof.verify(&genesis, &verdict), Err(ProofError::Changes(0)));
     }
+}
+
+/// After a handover that adds a shard, and gives the first a head.
+pub fn head_proof() -> HeadProof {
+    let head = Some(Parent { slot: 9, digest: HexBytes([3; 32]), result: HexBytes([4; 32]) });
+    let added = Change::AddShard { shard: 2, key: newcomer(9).signing_key() };
+    let handovers = vec![end_of(0, vec![added, HeadChange { shard: 0, head }.into()])];
+    let (height, heads, changes) = (128, vec![head, None, None], Digest::default());
+    let [stakes, work, rest] = [5, 6, 7].map(|byte| HexBytes([byte; 32]));
+    let ledger = Checkpoint::ledger_of(&Checkpoint::root_of_heads(heads.clone()), &rest);
+    let state = Checkpoint::state_of(&work, &ledger);
+    let snapshot = Checkpoint { height, stakes, changes, state }.digest();
+    let header =
+        Header { version: 7, height: 130, view: ERA_VIEWS + 70, snapshot, ..Header::default() };
+    let certificate = certify(&header, header.view, &quorum_in(0));
+    let finality = Finality { header, parent_view: 11, certificate };
+    HeadProof { height, heads, stakes, changes, work, rest, finality, handovers }
 }
 
 /// After a handover that adds a shard, retires one, and changes a stake and the rules.

@@ -1,0 +1,86 @@
+//! Parents and heads.
+
+use crate::{block, committee, dispute, succession::head_proof};
+use lattice_protocol::*;
+use serde_json::{Value, json};
+
+fn child() -> Manifest {
+    let parent = Manifest::from(block(committee(4).id()).message);
+    Manifest { slot: parent.slot + 1, parent: Some(parent.as_parent()), ..parent }
+}
+
+pub fn vectors() -> Value {
+    let (committee, child) = (committee(4), child());
+    let heads = [(0, child.as_parent()), (1, child.parent.unwrap())].into();
+    let linked = Genesis { heads, ..committee.genesis().clone() };
+    let BlockRef { slot, digest, .. } = child.reference();
+    let extension = Extension::stating(&child).and(Note::Orphan);
+    let bare = Verdict {
+        slashed: Vec::new(),
+        penalties: Some(Vec::new()),
+        reports: Vec::new(),
+        ..dispute(committee.id())
+    };
+    let orphan = Verdict {
+        slot,
+        digest,
+        decision: Decision::Reject,
+        reason: None,
+        alarm: None,
+        disputed: false,
+        disputed_us: None,
+        extension,
+        ..bare
+    };
+    let signed = Secret::test_producer(crate::SEED, child.shard).sign(committee.id(), child);
+    json!({
+        "child": { "json": signed, "statement": hex::encode(child.to_bytes()) },
+        "first_heads": linked.heads,
+        "network": linked.id(),
+        "orphan": orphan,
+        "orphans_leaf": orphan.leaf(),
+        "heads": head_proof(),
+    })
+}
+
+#[test]
+fn a_head_is_read_back_from_its_change_and_its_text() {
+    let head = child().as_parent();
+    for change in [None, Some(head)].map(|head| HeadChange { shard: 1, head }) {
+        assert_eq!(Change::from(change).new_head(), Some(change));
+        let Change::Extension(Extension(bytes)) = change.into() else { unreachable!() };
+        assert_eq!(Change::Extension(Extension([&bytes[..], &[0]].concat())).new_head(), None);
+    }
+    assert_eq!(head.to_string().parse(), Ok(head));
+    let first = Parent { slot: 0, digest: Digest::default(), ..head };
+    assert_eq!(head.result.to_string().parse(), Ok(first));
+    assert_eq!(format!("1:{}", head.result).parse::<Parent>(), Err(ParentError));
+}
+
+#[test]
+fn only_a_genesis_of_protocol_7_has_heads_and_its_id_covers_them() {
+    let plain = Genesis { version: 7, ..committee(4).genesis().clone() };
+    let with = |shard| Genesis { heads: [(shard, child().as_parent())].into(), ..plain.clone() };
+    assert!(with(0).id() != plain.id() && with(0).id() != with(1).id());
+    assert!(Committee::new(with(1)).is_ok());
+    for genesis in [with(2), Genesis { version: 6, ..with(1) }] {
+        assert_eq!(Committee::new(genesis).err(), Some(GenesisError::Heads));
+    }
+}
+
+#[test]
+fn a_proof_of_heads_holds_for_no_others() {
+    let verify = |proof: &HeadProof| Succession::new(committee(4).into()).verify_heads(proof);
+    assert_eq!(verify(&head_proof()), Ok(()));
+    let edits: [fn(&mut Vec<Option<Parent>>); 4] = [
+        |heads| heads.swap(0, 1),
+        |heads| heads[0] = None,
+        |heads| heads.push(None),
+        |heads| heads[0].as_mut().unwrap().result.0[0] ^= 1,
+    ];
+    for edit in edits {
+        let mut proof = head_proof();
+        edit(&mut proof.heads);
+        assert_eq!(verify(&proof), Err(HeadError::Heads));
+    }
+}
