@@ -76,7 +76,7 @@ def place(block: Json) -> Place:
 
 def protocol(verdict: Json) -> int:
     """The first that had this whole verdict's form. An acceptance has the same in 2 and 3."""
-    if verdict.get("reason"):
+    if verdict.get("reason") or is_orphan(verdict):
         return 3
     return 1 if verdict.get("penalties") is None else 2
 
@@ -107,12 +107,25 @@ def network_id(genesis: Json) -> bytes:
         + genesis["name"].encode()
     )
     stakes = b"".join(struct.pack(">Q", stake) for stake in genesis.get("stakes", []))
-    return sha256(b"lattice-staked-genesis" + unstaked + stakes) if stakes else unstaked
+    unlinked = sha256(b"lattice-staked-genesis" + unstaked + stakes) if stakes else unstaked
+    heads = b"".join(struct.pack(">H", s) + head for s, head in first_heads(genesis).items())
+    return sha256(b"lattice-linked-genesis" + unlinked + heads) if heads else unlinked
+
+
+def parent_bytes(parent: Json) -> bytes:
+    return struct.pack(">I", parent["slot"]) + raw(parent["digest"]) + raw(parent["result"])
+
+
+def first_heads(genesis: Json) -> dict[int, bytes]:
+    """In the order of their shards."""
+    heads = genesis.get("heads", {})
+    return {int(shard): parent_bytes(heads[shard]) for shard in sorted(heads, key=int)}
 
 
 def block_bytes(block: Json) -> bytes:
     numbers = struct.pack(">HIQ", *place(block), block["units"])
-    return numbers + raw(block["salt"]) + raw(block["result"])
+    parent = b"\x01" + parent_bytes(block["parent"]) if "parent" in block else b""
+    return numbers + raw(block["salt"]) + raw(block["result"]) + parent
 
 
 def block_digest(block: Json) -> str:
@@ -122,6 +135,21 @@ def block_digest(block: Json) -> str:
 def statement(verdict: Json) -> bytes:
     """Its block's. It is empty before protocol 7."""
     return bytes.fromhex(verdict.get("extension", "")).partition(b"\0")[2]
+
+
+def parent_of(verdict: Json) -> bytes:
+    """The 68 bytes by which its block names a parent, or none."""
+    parts = statement(verdict)[78:]
+    return parts[1:69] if parts[:1] == b"\x01" else b""
+
+
+def as_parent(verdict: Json) -> bytes:
+    """Those by which a child names its block."""
+    return struct.pack(">I", verdict["slot"]) + raw(verdict["digest"]) + statement(verdict)[46:78]
+
+
+def is_orphan(verdict: Json) -> bool:
+    return b"orphan" in bytes.fromhex(verdict.get("extension", "")).partition(b"\0")[0].split(b" ")
 
 
 def reference_bytes(block: Json) -> bytes:

@@ -129,6 +129,7 @@ def check(history: History, findings: Findings) -> None:
         elif truths.is_good(block, rules):
             holds = (
                 accepted
+                or formats.is_orphan(verdict)
                 or truths.is_past_budget(place)
                 or take_liar(Rejection(verdict["closed_us"], truths.culprits(verdict)), taken)
             )

@@ -36,6 +36,7 @@ CHECKS = {
     "one-band": ("P6", "the guarded reports of a dispute cannot refute each other"),
     "stakes": ("P6", "a stake changes only by verdicts' penalties and handovers' amounts"),
     "right-answer": ("P7", "no bad block is accepted, and no good one rejected unless forced"),
+    "one-chain": ("P7", "an accepted block names its shard's head, and an orphan never could"),
     "open-shard": ("P7", "only blocks that came while their shard was open get verdicts"),
     "one-block": ("API", "one block holds a slot, and its receipts say which"),
     "forgery": ("API", "forged and malformed requests get a 4xx and leave no trace"),

@@ -77,6 +77,8 @@ def check(history: History, findings: Findings) -> None:
             expected = judge(
                 history.eras.rules_of(verdict), verdict["reports"], formats.protocol(verdict)
             )
+            if formats.is_orphan(verdict):
+                served["decision"] = "accept"  # By its dispute.
             findings.expect("rule", served == expected, f"{block} has {served}, not {expected}")
             _check_slashes(history, verdict, findings)
         else:

@@ -6,6 +6,7 @@ from checker.checks import (
     agreement,
     answers,
     bands,
+    chains,
     data,
     events,
     honesty,
@@ -33,6 +34,7 @@ def check_record(
     findings = Findings()
     for module in (proofs, agreement, rule, procedure, receipts, events, honesty, bands, answers):
         module.check(history, findings)
+    chains.check(history, findings)
     data.check(history, findings)
     timing.check(history, findings)
     return findings

@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import inf
 
 from checker import formats, scenario
-from checker.checks import data
+from checker.checks import chains, data
 from checker.checks.findings import Findings
 from checker.checks.history import History
 from checker.checks.receipts import is_in, receipt
@@ -43,6 +43,11 @@ def check(history: History, findings: Findings) -> None:
         end = seen.source.received if seen else history.last_answered
         wait = time_with_quorum(excused, start, end)
         wait -= data.excused_s(history, block, known[block], end)
+        if wait > DEADLINE_S and (parent := chains.parent_place(history, block)) in submissions:
+            decided = history.first_seen.get(parent)
+            wait = (
+                time_with_quorum(excused, min(decided.source.received, end), end) if decided else 0
+            )
         if seen or wait > DEADLINE_S:
             state = "was final" if seen else "was still not final"
             findings.expect(

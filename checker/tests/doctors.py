@@ -324,6 +324,10 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "kept through a slash": stake(0, 1_000_000_000),
         "the other side's penalty": stake(0, 900_000_000),
     },
+    "one-chain": {
+        "a child without a head": quorum_signs(3, extension="00" + "00" * 78 + "01" + "00" * 68),
+        "an orphan that was next": quorum_signs(3, decision="reject", extension=b"orphan".hex()),
+    },
     "open-shard": {"a shard that was never added": quorum_signs(0, shard=7)},
     "one-block": {
         "both counted": adds(post(1, block(0, "ff"), "counted")),

@@ -19,6 +19,9 @@ struct Args {
     /// Start every node without --first-start.
     #[arg(long)]
     first_hold: bool,
+    /// Let the usual blocks name their parents.
+    #[arg(long)]
+    linked: bool,
     /// Start no more seeds after a failure.
     #[arg(long)]
     fail_fast: bool,
@@ -31,9 +34,11 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, first_hold, fail_fast, log, shrink } = Args::parse();
+    let Args { seed, count, step, first_hold, linked, fail_fast, log, shrink } = Args::parse();
     let draw = |it| if first_hold { Plan::new(it).with_first_hold() } else { Plan::new(it) };
-    let flags = if first_hold { " --first-hold" } else { "" };
+    let draw = |it| if linked { draw(it).with_links() } else { draw(it) };
+    let flags = [(first_hold, " --first-hold"), (linked, " --linked")];
+    let flags = &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
     let first = if shrink { shrunk(draw(seed)) } else { draw(seed) };
     if shrink || log.is_some() {
         println!("{first}");

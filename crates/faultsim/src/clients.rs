@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::{BlockRef, Entry, Manifest, Signed};
 use lattice_testnet::{
-    plan::{Plan as Script, PlannedBlock},
+    plan::{Chains, Plan as Script, PlannedBlock},
     sim,
 };
 use std::sync::Arc;
@@ -23,7 +23,9 @@ pub struct Made {
     pub at: Millis,
     /// For one of the last blocks.
     pub kind: Option<Kind>,
-    /// No quorum can get its data, so it is owed no verdict (P5).
+    /// It has its minute from this one's verdict.
+    pub parent: Option<BlockRef>,
+    /// No quorum can get its data, or an ancestor's, so it is owed no verdict (P5).
     pub is_withheld: bool,
 }
 
@@ -47,6 +49,7 @@ pub struct Clients {
     /// Each with its time.
     unmade: Vec<(Millis, PlannedBlock, Option<Kind>)>,
     unlogged: Vec<Unlogged>,
+    chains: Chains,
     pub made: Vec<Made>,
     /// The only shard whose blocks may be refused as retired.
     retiring: Option<u16>,
@@ -56,7 +59,14 @@ impl Clients {
     pub fn new(script: Arc<Script>) -> Self {
         let usual = script.blocks.iter().filter(|block| block.shard != LAST_SHARD);
         let unmade = usual.map(|&block| (block.due.as_millis() as Millis, block, None)).collect();
-        Self { script, unmade, unlogged: Vec::new(), made: Vec::new(), retiring: None }
+        Self {
+            script,
+            unmade,
+            unlogged: Vec::new(),
+            chains: Chains::default(),
+            made: Vec::new(),
+            retiring: None,
+        }
     }
 
     /// The usual blocks go on for `lasts`. Each of the `last` comes so long after `now`.
@@ -80,11 +90,23 @@ impl Clients {
                 it.block.message.shard == planned.shard && now >= it.made_at + LONGEST_BACKLOG
             };
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
-                let block = sim::block(&planned, &self.script);
+                let block = self.chains.link(&self.script, sim::block(&planned, &self.script));
                 tracing::debug!(ms = now, ?planned, "made");
-                let is_withheld = self.script.is_withheld(&planned);
-                self.made.push(Made { block: block.reference(), at: now, kind, is_withheld });
-                self.unlogged.push(Unlogged::new(keys, block.into(), now));
+                let is_parent = |it: &&Made| {
+                    block.parent.is_some_and(|parent| it.block.digest == parent.digest)
+                };
+                let parent = self.made.iter().rfind(is_parent);
+                let is_withheld =
+                    self.script.is_withheld(&planned) || parent.is_some_and(|it| it.is_withheld);
+                let parent = parent.map(|it| it.block);
+                self.made.push(Made {
+                    block: block.reference(),
+                    at: now,
+                    kind,
+                    parent,
+                    is_withheld,
+                });
+                self.unlogged.push(Unlogged::new(keys, block, now));
             }
         }
         let send = |unlogged: &mut Unlogged| {
@@ -100,8 +122,9 @@ impl Clients {
         for made in self.made.iter_mut().filter(|made| is_lost(&made.block)) {
             let planned = self.script.block(made.block.shard, made.block.slot);
             let block = sim::block(planned.expect("a planned block"), &self.script);
+            let block = self.chains.link(&self.script, block);
             made.at = now;
-            self.unlogged.push(Unlogged::new(keys, block.into(), now));
+            self.unlogged.push(Unlogged::new(keys, block, now));
         }
     }
 

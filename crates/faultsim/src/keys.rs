@@ -2,13 +2,14 @@
 
 use crate::{
     address::Site,
+    load::LAST_SHARD,
     plan::{Plan, Reform},
 };
 use lattice_protocol::{
-    Anchor, BlockReading, Committee, Digest, Entry, Genesis, GenesisError, Rules, Secret, Signed,
-    ValidatorId,
+    Anchor, BlockReading, Committee, Digest, Entry, Genesis, GenesisError, PROTOCOL_VERSION, Rules,
+    Secret, Signed, ValidatorId,
 };
-use lattice_testnet::sim::MEDIAN_PROBE_NS;
+use lattice_testnet::{plan::first_head, sim::MEDIAN_PROBE_NS};
 use std::sync::Arc;
 
 pub const SHARDS: u16 = 3;
@@ -54,6 +55,10 @@ impl Keys {
         let address = |seat| Site::First.of(seat).to_string();
         let mut genesis = Genesis { version, ..Genesis::for_test(seed, rules, address) };
         genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
+        if plan.is_linked {
+            genesis.version = PROTOCOL_VERSION;
+            genesis.heads = (0..LAST_SHARD).map(|shard| (shard, first_head())).collect();
+        }
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));
         let rotations = plan.reforms.iter().filter_map(|(_, reform)| match *reform {
             Reform::Rotate(seat, nth) => Some((seat, nth)),

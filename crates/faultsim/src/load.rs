@@ -81,6 +81,7 @@ impl Load {
         // A seat that is added later has its machine from the start.
         let rules = Rules { validators: plan.validators, ..*keys.committee.rules() };
         (scenario.rules, scenario.traffic.idle_shards) = (rules, 1);
+        scenario.traffic.linked_shards = keys.committee.genesis().heads.len() as u16;
         let mut script = Script::new(scenario);
         script.scenario.rules = keys.committee.rules().clone();
         let (healed, down) =

@@ -250,7 +250,10 @@ impl<'a> World<'a> {
             heights: self.history.height(),
             verdicts: verdicts.len() as u64,
             disputes: verdicts.iter().filter(|verdict| verdict.disputed).count() as u64,
-            rejections: verdicts.iter().filter(|verdict| verdict.reason.is_some()).count() as u64,
+            rejections: verdicts
+                .iter()
+                .filter(|verdict| verdict.reason.is_some() || verdict.is_orphan())
+                .count() as u64,
             bases_of_drafts: self.conduct.bases_of_drafts.len() as u64,
             liars_shunned: self.conduct.liars_shunned,
             longest_term_ms: self.history.longest_term_us() / 1000,

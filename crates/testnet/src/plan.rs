@@ -1,6 +1,7 @@
 //! Everything that a scenario's seed decides. Each process of a run works out the same plan.
 
 mod blocks;
+mod chains;
 mod lines;
 mod links;
 mod machines;
@@ -8,6 +9,7 @@ mod machines;
 mod tests;
 
 pub use blocks::{PlannedBlock, Truth};
+pub use chains::{Chains, first_head};
 pub use lines::{PACKET_HEADER_BYTES, PlannedLines, Uplink};
 pub use machines::{HardwareChange, PlannedMachine};
 
@@ -28,6 +30,8 @@ pub struct Plan {
     pub lines: PlannedLines,
     /// By slot, then shard.
     pub blocks: Vec<PlannedBlock>,
+    /// By shard and slot, the slot of a linked block's parent.
+    pub parents: BTreeMap<(u16, u32), u32>,
     /// Whose entries simulated censors log beside their own. No scenario file sets it.
     pub spared_by_censors: Vec<ValidatorId>,
 }
@@ -48,7 +52,8 @@ impl Plan {
         let lines = PlannedLines::new(&scenario, &groups);
         let machines = machines::plan(&scenario, &slowness, &groups);
         let (blocks, spared_by_censors) = (blocks::plan(&scenario), Vec::new());
-        Self { scenario, groups, machines, lines, blocks, spared_by_censors }
+        let parents = chains::parents(&scenario, &blocks);
+        Self { scenario, groups, machines, lines, blocks, parents, spared_by_censors }
     }
 
     pub fn rules(&self) -> &Rules {

@@ -170,7 +170,12 @@ impl Site {
         let (seed, rules) = (self.plan.scenario.seed, self.plan.scenario.first_rules());
         let genesis = Genesis::for_test(seed, rules, |validator| self.layout.address(validator));
         let (reference_probe_ns, stakes) = (session.reference_probe_ns, self.plan.first_stakes());
-        let genesis = Genesis { reference_probe_ns, stakes, ..genesis };
+        let genesis = Genesis {
+            reference_probe_ns,
+            stakes,
+            heads: self.plan.scenario.first_heads(),
+            ..genesis
+        };
         write_newcomers(&self.plan, |validator| self.layout.address(validator), &self.folders.out)?;
         files::write_scenario(&self.folders.out, &self.plan.scenario)?;
         files::write_json(&self.folders.out.join(files::GENESIS), &genesis)?;

@@ -129,6 +129,9 @@ impl Eras {
         let Some(proof) = node.stake_proof() else { return Ok(()) };
         self.succession.verify_stakes(&proof).context("proof: stakes")?;
         let settled = node.settled();
+        if let Some(proof) = settled.head_proof() {
+            self.succession.verify_heads(&proof).context("proof: heads")?;
+        }
         if let Some(proof) = settled.work_proof() {
             self.succession.verify_work(&proof).context("proof: work")?;
         }

@@ -55,6 +55,15 @@ fn a_few_seeds_keep_every_promise() {
 }
 
 #[test]
+fn a_few_seeds_keep_every_promise_with_blocks_that_name_their_parents() {
+    for seed in [3, 6, 12] {
+        let plan = Plan::new(seed).with_links();
+        let summary = run(&plan).unwrap_or_else(|e| panic!("seed {seed} {e:#}"));
+        assert!(summary.disputes > 0, "seed {seed}: {summary:?}");
+    }
+}
+
+#[test]
 fn a_seed_always_gives_the_same_trace() {
     let [first, again, other] = [31, 31, 25].map(|seed| run(&Plan::new(seed)).unwrap());
     assert_eq!(first, again);

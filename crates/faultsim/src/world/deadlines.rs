@@ -72,7 +72,9 @@ impl World<'_> {
             serving.map(|it| it.handle.settled().ledger.clone()).max_by_key(|it| it.now_us());
         let is_unparked = |block: &BlockRef| {
             let open = newest.as_ref().and_then(|it| it.open_block(block.shard, block.slot));
-            open.is_some_and(|open| open.reference == *block && !open.waits_for_data())
+            open.is_some_and(|open| {
+                open.reference == *block && !open.waits_for_data() && !open.awaits_parent()
+            })
         };
         let withheld = self.clients.made.iter().filter(|made| made.is_withheld).map(|it| it.block);
         let since = |block| (block, self.unparked.get(&block).copied().unwrap_or(self.now));
@@ -117,7 +119,9 @@ impl World<'_> {
         let newest = self.clients.made.last().map_or(0, |made| made.at);
         let mut longest = debt.since(newest.max(self.swapped_at)).max(unparked.unwrap_or(0));
         for made in self.clients.made.iter().filter(is_awaited) {
-            longest = longest.max(debt.since(made.at));
+            let parents =
+                made.parent.map(|it| self.history.decided.get(&it).map_or(self.now, |it| it.at));
+            longest = longest.max(debt.since(made.at.max(parents.unwrap_or(0))));
             if let Some(decided) = self.history.decided.get(&made.block) {
                 self.summary.longest_lag_ms =
                     debt.since(decided.at).max(self.summary.longest_lag_ms);

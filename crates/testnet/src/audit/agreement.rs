@@ -111,6 +111,7 @@ impl History {
         let (plan, genesis) = (&records.plan, &served.genesis);
         anyhow::ensure!(genesis.rules == plan.scenario.first_rules(), "it has other rules");
         anyhow::ensure!(genesis.stakes == plan.first_stakes(), "it has other stakes");
+        anyhow::ensure!(genesis.heads == plan.scenario.first_heads(), "it has other heads");
         served.genesis.check_keys()?;
         let leaves: Vec<_> = records.verdicts.iter().map(Verdict::leaf).collect();
         let mut frontier = merkle::Frontier::default();

@@ -71,7 +71,9 @@ pub fn wrong_decisions(records: &Records) -> Vec<String> {
         let quorum = rules.quorum();
         let is_slashed = |report: &&Evidence| verdict.slashed.contains(&report.validator);
         let reports = || verdict.reports.iter();
-        let is_accepted = verdict.decision == Decision::Accept;
+        // An orphan's dispute has found for it, so that must be as sound as an acceptance.
+        let is_accepted =
+            verdict.decision == Decision::Accept || (verdict.is_orphan() && verdict.disputed);
         let reporters = reports().map(|report| report.validator).collect::<BTreeSet<_>>().len();
         let objectors = reports().filter(|r| is_objection(rules, verdict, r)).map(|r| &r.validator);
         let mut objectors = objectors.chain(first_objectors.get(&(verdict.shard, verdict.slot)));
@@ -112,6 +114,7 @@ fn has_fitting_backers(rules: &Rules, verdict: &Verdict) -> bool {
 /// The records of earlier protocols give no reasons.
 fn has_fitting_reason(verdict: &Verdict, lacks_quorum: bool, gives_reasons: bool) -> bool {
     match (verdict.decision, verdict.reason) {
+        (decision, reason) if verdict.is_orphan() => (decision, reason) == (Decision::Reject, None),
         (Decision::Accept, reason) => reason.is_none(),
         (Decision::Reject, None) => !gives_reasons,
         (_, Some(Reason::Refused)) => !verdict.disputed,

@@ -1,6 +1,7 @@
 //! The audit must be able to fail: each test doctors the records of a run that kept its promises.
 
 mod answers;
+mod chains;
 mod changes;
 mod data;
 mod seats;

@@ -18,7 +18,21 @@ pub fn longest_wait_s(records: &Records) -> Option<f64> {
 }
 
 fn wait_s(records: &Records, outages: &[Range<f64>], block: &BlockRecord) -> f64 {
-    time_with_quorum(outages, records.life(block)) - excused_s(records, block)
+    let life = records.life(block);
+    let own_s = time_with_quorum(outages, life.clone()) - excused_s(records, block);
+    match parent_of(records, block) {
+        Some(parent) => {
+            own_s.min(time_with_quorum(outages, records.life(parent).end.min(life.end)..life.end))
+        }
+        None => own_s,
+    }
+}
+
+/// A child has its minute from its parent's verdict, if that comes later.
+fn parent_of<'a>(records: &'a Records, block: &BlockRecord) -> Option<&'a BlockRecord> {
+    let &slot = records.plan.parents.get(&(block.shard, block.slot))?;
+    let at = records.blocks.binary_search_by_key(&(slot, block.shard), |it| (it.slot, it.shard));
+    Some(&records.blocks[at.ok()?])
 }
 
 /// The longest time with a quorum from an outage's end to the verdict of a block that it held up.

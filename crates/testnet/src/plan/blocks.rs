@@ -1,5 +1,6 @@
 //! Every block that a scenario calls for.
 
+use super::chains::FIRST_HEAD_SLOT;
 use crate::scenario::{Event, Kind, Scenario};
 use lattice_protocol::HexBytes;
 use rand::{RngExt, distr::weighted::WeightedIndex};
@@ -69,7 +70,8 @@ pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let blocks = slots.flat_map(|slot| good_blocks(scenario, &weights, slot));
     let is_sent =
         |it: &PlannedBlock| it.due < scenario.duration && scenario.is_producing(it.shard, it.due);
-    let mut blocks: Vec<_> = blocks.filter(is_sent).collect();
+    let is_taken = |it: &PlannedBlock| it.slot == FIRST_HEAD_SLOT && scenario.is_linked(it.shard);
+    let mut blocks: Vec<_> = blocks.filter(|it| is_sent(it) && !is_taken(it)).collect();
     let shards = WeightedIndex::new(&weights).expect("weights are positive");
     for (spoiler, event) in scenario.events.iter().enumerate() {
         let Some(Order { count, truth, work, span }) = Order::of(scenario, event) else { continue };

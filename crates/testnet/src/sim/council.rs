@@ -2,6 +2,7 @@
 
 use super::{faults::Condition, validator::unsigned};
 use crate::{
+    plan::Chains,
     plan::Plan,
     records::EraEnd,
     scenario::{Disk, Kind},
@@ -50,7 +51,9 @@ impl Council {
         let slashed = (0..).zip(ledger.validators()).filter(|(_, each)| each.slashes > 0);
         let slashed = slashed.map(|(validator, _)| validator).collect();
         let is_logged = &|planned: &_, plan: &_| {
-            !ledger.admissibility(&Entry::Block(unsigned(super::block(planned, plan)))).may_count()
+            // Which parent it names does not matter to its slot.
+            let block = Chains::default().link(plan, super::block(planned, plan));
+            !ledger.admissibility(&Entry::Block(unsigned(block))).may_count()
         };
         let coming_rules = &ledger.coming_rules();
         let outlook = Outlook { motions: &motions, coming_rules, slashed, is_logged };

@@ -33,6 +33,9 @@ pub struct Period {
     pub bad_unbacked: usize,
     pub bad_accepted: usize,
     pub good_rejected: usize,
+    /// Good blocks that could not be next in their chains. They are not among `good_rejected`.
+    #[serde(default)]
+    pub good_orphaned: usize,
     /// Over the part of the span in which bad blocks were made.
     pub punished_per_minute: f64,
 }
@@ -77,7 +80,8 @@ impl Period {
             bad_punished,
             bad_unbacked: count(false, |v| v.decision == Decision::Reject && !v.disputed),
             bad_accepted: count(false, |verdict| verdict.decision == Decision::Accept),
-            good_rejected: count(true, |verdict| verdict.decision == Decision::Reject),
+            good_rejected: count(true, |it| it.decision == Decision::Reject && !it.is_orphan()),
+            good_orphaned: count(true, Verdict::is_orphan),
             punished_per_minute: round(bad_punished as f64 * 60.0 / attack_s.max(1.0)),
         }
     }

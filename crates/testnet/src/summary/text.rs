@@ -106,9 +106,13 @@ impl Summary {
 
     fn rejections(&self) -> String {
         let (forced, past_budget) = (self.good_rejected_forced, self.good_rejected_past_budget);
-        match self.whole.good_rejected {
+        let rejected = match self.whole.good_rejected {
             0 => "0".into(),
             all => format!("{all} ({forced} forced by P3, {past_budget} with over a third faulty)"),
+        };
+        match self.whole.good_orphaned {
+            0 => rejected,
+            orphans => format!("{rejected}, and {orphans} as orphans"),
         }
     }
 

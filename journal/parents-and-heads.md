@@ -1,0 +1,64 @@
+# Parents and heads: only an acceptance waits
+
+Date: 2027-01-10 · Kind: decision · Crate: ledger · Status: stands
+
+## The problem
+
+In a trial of 0.6.0, eight children of one parent were all accepted, and 61 descendants of a rejected block got final
+proofs. [One statement for a block](one-statement-for-a-block.md) fixed the bytes and the rule: a block is accepted only if its parent is
+its shard's head. This entry is about making that cost nothing. A shard at 125 ms has about 13 blocks under way, and one
+dispute of 3 s puts 24 more behind it.
+
+## Where a block waits
+
+The plan said that a block "stays open" until its parent's verdict. Reading the planner changed that. Some 25 places there count
+or walk the open blocks: a shard's places, the storm's size, the door's room, who is late, and the alarm for an overload. Each would
+have needed an exception, and a missed one would have written off honest lanes as late on a block that no one asks them about.
+
+| Option | Outcome |
+|---|---|
+| It stays open, with a flag | Lost for undisputed blocks. It holds about 4 kB of votes and order among 900 validators, by arithmetic, and could still get a dispute, which is a state that no rule knew |
+| It leaves the open blocks, with its whole outcome | Lost for disputed blocks. The slash would come before its verdict, so proved stakes would differ from proved penalties. And a handover could change `n` between the judging and the verdict, so that no verifier could recompute it |
+| Undisputed blocks leave, and disputes stay but are hidden | **Chosen.** An undisputed verdict has no reports and no penalties, so it depends on no era. What waits is about 200 bytes. A won dispute stays with the handover's rules, and `Ledger::open_blocks` leaves it out. So the planner's lanes needed no change at all |
+
+Work is counted, and the planner learns a block's length, when the votes accept it. So `Effects::closed` and `Effects::verdicts` no longer
+pair up. One place in the node used their equal lengths to tell this protocol from earlier ones, and would have silently stopped keeping receipts.
+
+## What else differs from the plan
+
+- **Slots rise along a chain.** The plan allowed any order. With rising slots one pass closes a chain, a leader logs the lowest first, and a
+  parent at or below the head's slot is known never to come. A stolen key that jumps to the last slot is undone by the motion that replaces it, which can set a head with any slot.
+- **`Manifest` is flat**, and not a `Block` with options. Every `block.shard` still compiled.
+- **A late child of a rejected block is logged, and rejected in the same height.** Refusing it would save a verdict, but a client that had a 202 would then wait for one for ever.
+- **A disputed block whose parent lapses is rejected as an orphan.** Lapsing it would bring an objection back without its dispute, or lose a slash.
+- **One route gives all heads.** The commitment is a tree all the same, so a client can cut one shard's path from it.
+
+## The door
+
+A node used to send a leader only what the ledger would take now. A child would then wait until its node had seen the parent's batch. By arithmetic that is
+one block in two heights, where a hot shard makes four. So nodes send children at once, the leader keeps them in the peer's line and not its queue, and the ledger takes a
+batch's children in the order of their slots.
+
+A child whose parent never comes is wanted for ever, which no block was before. Three places had to stop it from harming other shards: a node's outbox keeps
+32 for each shard and for 2 s, the leader's queue keeps none, and a node's line does not count one as its oldest. Among 1,023 validators a node tells of only its two oldest.
+
+## Figures
+
+`lattice sim world-calm`, as it is and with `linked_shards = 140`. Each linked shard builds on a bad block for 3 s. No seed was tuned on.
+
+| Seed | Undisputed p50, s | Undisputed p99, s | Longest disputed, s |
+|---|---|---|---|
+| 61 | 1.573 → 1.613 | 2.33 → 2.64 | 3.57 → 3.34 |
+| 71 | 1.594 → 1.637 | 2.39 → 2.52 | 3.16 → 3.45 |
+| 72 | 1.614 → 1.653 | 2.47 → 2.50 | 3.40 → 3.17 |
+
+The median rises by 2.4 to 2.7%, where a tenth was allowed. We had feared more, since a child waits for the slowest of its 13 ancestors. But those are older by 125 ms
+each. The p99 rises by 0.03 to 0.31 s, and so passes the goal of 2.5 s in two runs of three. An undisputed child of a disputed block waits for that dispute, and nothing can take that away.
+On seed 61, 169 good blocks were orphans of the eight bad ones.
+
+## What it costs
+
+- A liar's false objection now holds up a whole shard for its dispute, about 1.5 s, and a rejection that P3 forces takes the block's descendants with it.
+- Backers who lie for a block that is orphaned before anyone objects go free. That block can never be accepted, so they gain nothing.
+- A liar's plain report on a block that then waits makes that block unable to return after a lapse. Keeping the report would have made handovers wait for blocks outside the open ones.
+- A test network's producer follows its plan, so after a forced rejection of a good block the rest of that shard's run is orphans.
