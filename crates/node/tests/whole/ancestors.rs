@@ -301,3 +301,16 @@ async fn a_verdict_that_is_only_notarized_counts_as_given_up() {
     assert!(check_history(&continued, folder(&cluster)).is_ok(), "it has a later final height");
     assert_eq!(Node::verdicts_given_up(&continued, folder(&cluster)).unwrap().verdicts, 1);
 }
+
+/// The journal gets a finalization only with the next vote's sync.
+#[tokio::test(start_paused = true)]
+async fn an_anchor_keeps_a_proof_that_its_folder_has_only_just_served() {
+    let mut cluster = Cluster::started(1);
+    cluster.produce(1).await;
+    for _ in 0..100 {
+        tokio::time::sleep(std::time::Duration::from_millis(37)).await;
+        let folder = Arc::new(cluster.machines[0].disk.copy());
+        let anchor = anchor_in(&cluster.committee, folder, [0; 32]).unwrap().unwrap();
+        assert_eq!(anchor.header, cluster.node(0).settled().finality.as_ref().unwrap().header);
+    }
+}
