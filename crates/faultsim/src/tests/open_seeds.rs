@@ -76,16 +76,23 @@ fn a_leader_that_is_shown_such_an_answer_resigns() {
     });
 }
 
+/// Any change to the node moves a single run, so this gives the seed's faults a dozen timings.
+fn assert_never_late(drawn: u64, cause: &str) {
+    for seed in drawn..drawn + 12 {
+        assert_not_late(&Plan { seed, ..Plan::new(drawn) }, cause);
+    }
+}
+
 /// A growth needs a newcomer that starts on slow disks (`journal/rows-that-stay-late.md`).
 #[test]
 #[should_panic(expected = "a newcomer's start made verdicts late")]
 fn known_issue_k14_seed_41000293_keeps_its_minute() {
-    assert_not_late(&Plan::new(41_000_293), "a newcomer's start");
+    assert_never_late(41_000_293, "a newcomer's start");
 }
 
 /// A growth on heights of over 4 s, beside a dispute (`journal/four-seeds-of-the-last-sweep.md`).
 #[test]
 #[should_panic(expected = "a slow first term made verdicts late")]
 fn known_issue_k15_seed_41100053_keeps_its_minute() {
-    assert_not_late(&Plan::new(41_100_053), "a slow first term");
+    assert_never_late(41_100_053, "a slow first term");
 }
