@@ -2,9 +2,12 @@
 
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
-use lattice_ordering as ordering;
+use lattice_ordering::{self as ordering, TERM_VIEWS};
 use lattice_protocol::{Change, ValidatorId, VoteKind, era_of};
 use std::sync::{Arc, Mutex};
+
+/// Each leaves one batch, and this many fill the pile.
+const FAILED_TERMS: u64 = 550;
 
 /// Casts no votes of these kinds in this era.
 pub struct Withholding(pub &'static [VoteKind], pub u64);
@@ -66,7 +69,7 @@ async fn stalled(withheld: &'static [VoteKind], era: u64) -> (Cluster, Bodies) {
 async fn pass_views(cluster: &mut Cluster, views: u64) {
     let until = cluster.node(0).stats().view + views;
     // Terms that keep failing come to take nearly a minute each.
-    for _ in 0..2 * views {
+    for _ in 0..8 * views / TERM_VIEWS {
         if cluster.node(0).stats().view >= until {
             return;
         }
@@ -109,7 +112,7 @@ async fn batches_do_not_pile_up_while_none_is_final() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_while_none_is_notarized() {
-    assert_bounded(&[VoteKind::Finalize, VoteKind::Notarize], 2200).await;
+    assert_bounded(&[VoteKind::Finalize, VoteKind::Notarize], FAILED_TERMS * TERM_VIEWS).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -119,7 +122,7 @@ async fn before_an_eras_first_batch_only_empty_ones_do() {
         cluster.produce(1).await;
     }
     pass(1).await;
-    pass_views(&mut cluster, 2200).await;
+    pass_views(&mut cluster, FAILED_TERMS * TERM_VIEWS).await;
     let with_entries = || bodies.in_memory().iter().filter(|&&bytes| bytes > 512).count();
     let held = with_entries();
     pass_views(&mut cluster, 100).await;
