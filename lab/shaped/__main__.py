@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 MBIT_S = 100
@@ -18,6 +19,7 @@ QUEUE_BYTES = MBIT_S * 125 * 20
 # `tc` counts only bytes. Beside this surcharge on each packet, its length hardly matters.
 PACKET_COST = 50_000
 LONGEST_RUN_S = 240
+SAMPLED_EVERY_S = 5
 
 
 def shape(ports: list[int], packets_a_second: int) -> None:
@@ -39,11 +41,27 @@ def shape(ports: list[int], packets_a_second: int) -> None:
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 
 
+def watch(run: subprocess.Popen[bytes]) -> bool:
+    """Prints what the shared queue does, until the run ends. Returns whether that passed."""
+    before = {"packets": 0, "drops": 0}
+    for at_s in range(SAMPLED_EVERY_S, LONGEST_RUN_S + 1, SAMPLED_EVERY_S):
+        with suppress(subprocess.TimeoutExpired):
+            return run.wait(SAMPLED_EVERY_S) == 0
+        shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", "lo", "root"])
+        root = json.loads(shown)[0]
+        passed, dropped = ((root[it] - before[it]) // SAMPLED_EVERY_S for it in before)
+        before = {it: root[it] for it in before}
+        print(f"Queue at {at_s} s: {passed} passed and {dropped} dropped a second, ", end="")
+        print(f"{root['qlen']} waiting", flush=True)
+    return False
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m lab.shaped", description=__doc__)
     parser.add_argument("lattice")
     parser.add_argument("scenario", nargs="?", default=Path(__file__).with_name("outage.toml"))
     parser.add_argument("--packets", type=int, default=10_000, help="a second, for all together")
+    parser.add_argument("--seed", help="in place of the scenario's")
     options = parser.parse_args()
     if subprocess.check_output(["ip", "link", "show", "up"]):
         parser.error("it would shape this host's own loopback; run it under `unshare --net`")
@@ -52,6 +70,7 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="shaped-"))
     print(f"Records go to {folder}", flush=True)
     command = [options.lattice, "run", options.scenario, "--out", folder, "--cpu-share", "0.005"]
+    command += ["--seed", options.seed] if options.seed else []
     with subprocess.Popen(command) as run:
         try:
             while not (folder / "start.json").exists():
@@ -61,7 +80,7 @@ def main() -> int:
             nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
             # A test validator's datagrams use the number of its API's port.
             shape([int(node["api"].rsplit(":")[-1]) for node in nodes], options.packets)
-            if run.wait(LONGEST_RUN_S) != 0:
+            if not watch(run):
                 return 1
         finally:
             run.terminate()
