@@ -2,6 +2,7 @@
 //! certified header: batches by their digests, and from a snapshot height's header the snapshot
 //! and, once that is installed, the verdicts that it skipped.
 
+mod ancestors;
 mod downloads;
 mod flow;
 mod history;
@@ -12,7 +13,7 @@ mod uploads;
 
 pub use history::History;
 #[cfg(test)]
-pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_page};
+pub use item::{MAX_SNAPSHOT_BYTES, PIECE_BYTES, check_batches, check_headers, check_page};
 pub use salvage::Salvage;
 pub use uploads::Uploads;
 
@@ -21,6 +22,7 @@ use crate::{
     chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, is_retired},
     peer::Peer,
 };
+use ancestors::Ancestors;
 use bytes::Bytes;
 use downloads::Downloads;
 use item::REPLAYED_HEIGHTS;
@@ -85,6 +87,8 @@ impl Anchor {
 pub enum Arrival {
     /// Newest first.
     Batches(Vec<Batch>),
+    /// They name the batches to fetch next.
+    Headers,
     /// See [`History::take_pages`].
     History,
     /// The first verdicts that the node lacks, after the tree before them. They end [`Anchor::continues`].
@@ -100,6 +104,8 @@ pub struct CatchUp {
     /// way, or on a slow link a newer one would always take its place and none be reached.
     goal: Option<CertifiedBallot>,
     batches: Option<Item>,
+    /// Those that lack behind these.
+    ancestors: Ancestors,
     anchor: Option<Anchor>,
     /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
     continuation: Option<Item>,
@@ -123,6 +129,7 @@ impl CatchUp {
             downloads,
             goal,
             batches,
+            ancestors: Ancestors::default(),
             anchor,
             continuation,
             leaf,
@@ -184,6 +191,7 @@ impl CatchUp {
     /// Gives up the history that it was following.
     pub fn abandon(&mut self) {
         (self.goal, self.batches, self.anchor, self.continuation, self.leaf) = <_>::default();
+        self.ancestors = Ancestors::default();
     }
 
     /// `gap` is on the way to the goal, if there is one.
@@ -200,6 +208,10 @@ impl CatchUp {
                 (*linked, wanted) = (top.map_or(*linked, |top| top.header.height), None);
             }
         }
+        match wanted {
+            Some(all) => wanted = Some(self.ancestors.plan(all, chain)),
+            None => self.ancestors = Ancestors::default(),
+        }
         let is_worth_awaiting = |item: &Item| {
             let Item::Batches { newest, .. } = item else { return false };
             *newest == gap.missing
@@ -209,6 +221,7 @@ impl CatchUp {
             wanted.map(|wanted| self.batches.filter(is_worth_awaiting).unwrap_or(wanted));
         if let Some(item) = self.batches {
             self.downloads.want(item, self.downloads.fastest_source(), now);
+            self.ancestors.want(item, &mut self.downloads, now);
         }
         if self.batches.is_none_or(|item| self.downloads.seems_gone(&item, now)) {
             self.goal = None;
@@ -250,8 +263,7 @@ impl CatchUp {
                 foreseen,
             });
             // They are older than the snapshot, and would hold it up.
-            self.batches = None;
-            self.leaf = None;
+            (self.batches, self.ancestors, self.leaf) = <_>::default();
         }
     }
 
@@ -324,7 +336,9 @@ impl CatchUp {
         let (repair, remnant) = (self.repair_item(), self.salvage.item());
         let singles =
             [self.batches, self.continuation, self.leaf, snapshot, self.suspect, repair, remnant];
-        self.downloads.retain(|item| singles.contains(&Some(*item)) || self.history.wants(item));
+        self.downloads.retain(|item| {
+            singles.contains(&Some(*item)) || self.history.wants(item) || self.ancestors.wants(item)
+        });
         self.downloads.requests(signers, now)
     }
 
@@ -333,7 +347,11 @@ impl CatchUp {
         let is_repair = self.repair_item() == Some(item);
         let arrival = match (item, &self.repair) {
             (Item::Batches { newest, .. }, _) => {
-                item::check_batches(&bytes, newest).map(Arrival::Batches)
+                let batches = item::check_batches(&bytes, newest);
+                batches.inspect(|it| self.ancestors.note_run(it, bytes.len())).map(Arrival::Batches)
+            }
+            (Item::Headers { newest, .. }, _) => {
+                self.ancestors.add_headers(newest, &bytes).then_some(Arrival::Headers)
             }
             (Item::Verdicts { from, to, size }, Some(lack)) if is_repair => {
                 item::check_page(&bytes, from, to, size, lack.root).map(Arrival::Repair)

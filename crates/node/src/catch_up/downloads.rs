@@ -27,6 +27,8 @@ use tokio::time::Instant;
 const SINGLE_TRIES: u32 = 3;
 const MAX_ASKED_AT_ONCE: usize = 64;
 const MAX_SOURCES: usize = 4;
+/// Runs of batches that come at once. Each takes a few round trips, however fast the line is.
+const MOST_RUNS: usize = 16;
 const MAX_RACING: usize = 3;
 const REFUSALS_THAT_CONVINCE: u32 = 3;
 /// Pieces a second, which take about 1 Mbit/s.
@@ -225,6 +227,20 @@ impl Downloads {
             && self.sources.iter().all(|peer| self.flows[peer].is_at_limit());
         let recruiting = self.recruiting.get_or_insert(Doubling::new(self.patience, now));
         (pages().all(is_placed) && (is_limited || recruiting.take_due(now))).then_some(None)
+    }
+
+    /// The same for a run of batches. Each peer is asked for one at a time, and a thin line carries only one.
+    pub fn room_for_batches(&self, now: Instant) -> Option<Option<Peer>> {
+        let runs = || self.downloads.iter().filter(|it| matches!(it.item, Item::Batches { .. }));
+        let is_asked = |peer: &Peer| {
+            let is_next = |run: &Download| run.tries == 0 && run.untried.contains(peer);
+            runs().any(|run| is_next(run) || run.transfers.iter().any(|it| it.peer == *peer))
+        };
+        let flows = || self.flows.iter().filter(|(_, flow)| flow.is_in_use(now));
+        let fastest = flows().map(|(_, flow)| flow.rate()).fold(0.0, f64::max);
+        let idle = flows().filter(|(peer, _)| !is_asked(peer) && !self.distrusted.contains(peer));
+        (runs().count() < MOST_RUNS.min((fastest / THIN_RATE) as usize))
+            .then(|| idle.max_by(|a, b| a.1.rate().total_cmp(&b.1.rate())).map(|(&peer, _)| peer))
     }
 
     pub fn is_flowing(&self, item: &Item, now: Instant) -> bool {

@@ -6,7 +6,7 @@ use crate::{
 };
 use bytes::Bytes;
 use lattice_ordering::Batch;
-use lattice_protocol::{Digest, Finality, Genesis};
+use lattice_protocol::{Digest, Finality, Genesis, Header};
 use lattice_store::{Archive, Page, ProvedPage};
 use serde::Serialize;
 
@@ -35,7 +35,13 @@ impl Item {
     /// `None` if this node lacks it, or its copy is damaged.
     pub(crate) fn encode(&self, chain: &Chain, archive: &Archive) -> Option<Bytes> {
         match *self {
-            Self::Batches { newest, above } => Some(encoded(&batches(chain, &newest, above)?)),
+            Self::Batches { newest, above } => {
+                Some(encoded(&run(chain, (newest, above), |batch| batch.body.len())?))
+            }
+            Self::Headers { newest, above } => {
+                let batches = run(chain, (newest, above), |_| 0)?;
+                Some(encoded(&Vec::from_iter(batches.iter().map(|batch| batch.header))))
+            }
             Self::Verdicts { from, to, size } => {
                 let sequences = from..to.min(from.saturating_add(MAX_PAGE_VERDICTS));
                 Some(encoded(
@@ -70,9 +76,14 @@ impl Item {
     }
 }
 
-fn batches<'a>(chain: &'a Chain, newest: &Digest, above: u64) -> Option<Vec<&'a Batch>> {
-    let mut last = chain.batch(newest)?;
-    let (mut batches, mut bytes) = (vec![last], last.body.len());
+/// A batch and its ancestors, until those above a height or down to a snapshot's are all there, or fill a page.
+fn run<'a>(
+    chain: &'a Chain,
+    (newest, above): (Digest, u64),
+    bytes_of: fn(&Batch) -> usize,
+) -> Option<Vec<&'a Batch>> {
+    let mut last = chain.batch(&newest)?;
+    let (mut batches, mut bytes) = (vec![last], bytes_of(last));
     let is_anchor = |height: u64| {
         height.is_multiple_of(SNAPSHOT_HEIGHTS) && height.saturating_sub(above) > REPLAYED_HEIGHTS
     };
@@ -81,14 +92,21 @@ fn batches<'a>(chain: &'a Chain, newest: &Digest, above: u64) -> Option<Vec<&'a 
         && let Some(parent) = chain.batch(&last.header.parent)
         && parent.header.height > above
     {
-        bytes += parent.body.len() + size_of_val(&parent.header);
+        bytes += bytes_of(parent) + size_of_val(&parent.header);
         batches.push(parent);
         last = parent;
     }
     Some(batches)
 }
 
-/// A batch and its ancestors, newest first, if each is the one that the last names.
+/// A header and its ancestors, newest first, if each is the one that the last names.
+pub fn check_headers(bytes: &[u8], mut newest: Digest) -> Option<Vec<Header>> {
+    let headers: Vec<Header> = postcard::from_bytes(bytes).ok()?;
+    let is_next = |it: &Header| it.digest() == std::mem::replace(&mut newest, it.parent);
+    (!headers.is_empty() && headers.iter().all(is_next)).then_some(headers)
+}
+
+/// The same for whole batches.
 pub fn check_batches(bytes: &[u8], mut newest: Digest) -> Option<Vec<Batch>> {
     let batches: Vec<Batch> = postcard::from_bytes(bytes).ok()?;
     let is_next = |batch: &Batch| batch.is(&std::mem::replace(&mut newest, batch.header.parent));

@@ -153,7 +153,7 @@ impl Study {
 
     pub fn receive(&mut self, from: Peer, fetched: Fetched, now: Instant) -> Result<(), NodeError> {
         match self.catch_up.receive(from, fetched, now) {
-            None | Some(Arrival::History) => {}
+            None | Some(Arrival::History | Arrival::Headers) => {}
             Some(Arrival::Batches(batches)) => {
                 for batch in batches {
                     if self.chain.hold(batch.clone(), now) {

@@ -1,7 +1,7 @@
 use super::{SECOND, empty_chain, grow};
 use crate::{
     Fetch, Fetched, Item, Message, Piece,
-    catch_up::{CatchUp, Gap, PIECE_BYTES, Uploads, check_batches, check_page},
+    catch_up::{CatchUp, Gap, PIECE_BYTES, Uploads, check_batches, check_headers, check_page},
     chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, Snapshot},
 };
 use lattice_link::DATAGRAM_BYTES;
@@ -31,6 +31,21 @@ fn batches_are_taken_only_if_they_continue_the_chain() {
         behind.hold(batch, Instant::now());
     }
     assert!(matches!(behind.lineage(newest), Lineage::Whole(way) if way.len() == 5));
+}
+
+#[test]
+fn headers_are_taken_only_if_they_continue_the_chain() {
+    let mut ahead = empty_chain();
+    let mut headers: Vec<_> = (0..5).map(|_| grow(&mut ahead).header).collect();
+    headers.reverse();
+    let newest = ahead.settled().digest;
+    let served = Item::Headers { newest, above: 1 }.encode(&ahead, &empty_archive()).unwrap();
+    assert_eq!(check_headers(&served, newest).unwrap(), headers[..4]);
+    let mut doctored = headers.clone();
+    doctored[4].body = Digest::default();
+    for false_run in [&doctored, &headers[1..], &[]] {
+        assert_eq!(check_headers(&postcard::to_stdvec(false_run).unwrap(), newest), None);
+    }
 }
 
 /// A node that holds 40 batches, but for those of the `lost` heights, and has planned to get the rest.

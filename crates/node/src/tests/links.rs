@@ -4,7 +4,7 @@ use super::{SECOND, catch_up::empty_archive, decoding::proved_verdict, empty_cha
 use crate::{
     Fetch, Fetched, Item, Message, Piece,
     catch_up::{Arrival, CatchUp, Gap, MAX_SNAPSHOT_BYTES, PIECE_BYTES, Uploads},
-    chain::Chain,
+    chain::{Chain, Lineage},
     timers::TICK,
 };
 use bytes::Bytes;
@@ -142,7 +142,7 @@ impl Network {
     fn catch_up(&self, link: Link, peers: &[Peer], seed: u8) -> Outcome {
         let (start, mut rng) = (Instant::now(), StdRng::from_seed([seed; 32]));
         let me = peers.len() as ValidatorId;
-        let (mut laggard, behind) =
+        let (mut laggard, mut behind) =
             (CatchUp::new(me, &Seats::full(me + 1), [seed; 32], start), empty_chain());
         let mut uploads: Vec<_> = peers.iter().map(|_| Uploads::new(start)).collect();
         let false_snapshot = peers.iter().any(|peer| matches!(peer, Peer::Lying { .. }));
@@ -205,8 +205,11 @@ impl Network {
                 }
                 Event::Answer(peer, answer) => match laggard.receive(peer.into(), answer, now) {
                     Some(Arrival::Batches(batches)) => {
-                        let Header { height, parent, .. } = batches.last().unwrap().header;
-                        gap = (height > 1).then_some(Gap { missing: parent, anchor: None });
+                        batches.into_iter().for_each(|batch| _ = behind.hold(batch, now));
+                        gap = match behind.lineage(self.gap.missing) {
+                            Lineage::Broken { missing, .. } => Some(Gap { missing, anchor: None }),
+                            _ => None,
+                        };
                     }
                     Some(Arrival::Snapshot(_)) => {
                         assert_eq!(held, 0, "the history held up the state");
@@ -345,6 +348,31 @@ fn a_delay_that_the_fetch_has_not_caused_does_not_bring_it_to_a_crawl() {
         let seconds = network.catch_up(Link { lag_ms, ..link(1e5, 100) }, &HONEST, 0).seconds;
         println!("{mean_lag_ms} ms more each way: {seconds:.1} s, and at least {least_s:.1}");
         assert!(seconds < least_s + 15.0);
+    }
+}
+
+#[test]
+fn many_full_batches_come_from_several_peers_at_once() {
+    let network = Network::with_batches(63);
+    // A peer's loop checks a batch for a quarter of its time.
+    let busy = |ms: u64| 90u64.saturating_sub(ms % 660 / 2);
+    let lossy = Link { queue_ms: 20, loss: 0.001, lag_ms: busy, ..link(1e5, 150) };
+    for link in [link(1e5, 20), link(1e5, 280), lossy] {
+        let seconds = network.catch_up(link, &[Peer::Honest; 20], 0).seconds;
+        assert!(seconds < 6.0, "{link:?}: {seconds} s");
+    }
+    for link in [Link { queue_ms: 20, ..link(2e4, 100) }, link(2000.0, 40), link(512.0, 40)] {
+        network.assert_prompt(link, &[Peer::Honest; 20], 1, 0.0);
+    }
+}
+
+#[test]
+fn a_third_that_is_dead_or_empty_holds_up_many_batches_only_briefly() {
+    let network = Network::with_batches(63);
+    for (seed, faulty) in (0..6).zip([Peer::Dead, Peer::Empty].into_iter().cycle()) {
+        let peers = [Peer::Honest, Peer::Honest, faulty].repeat(10);
+        let seconds = network.catch_up(link(1e5, 150), &peers, seed).seconds;
+        assert!(seconds < 6.0, "seed {seed}: {seconds} s");
     }
 }
 
