@@ -39,6 +39,21 @@ These are the seconds for 63 batches of 250 kB from 20 peers in that model, as t
 | 2 Mbit/s, 40 ms | 87 to 88 | 96 to 101 | 96 to 101 | 88 to 91 |
 | 512 kbit/s, 40 ms | 369 | 370 to 371 | 370 to 371 | 370 to 371 |
 
+## On real processes
+
+48 validators on the four continents of `world-host` were offered 400 tiny blocks a second. That is more than their 16 cores carried, so heights took 0.63 s and batches were large.
+Three groups of four were cut off at 5 s, and came back at 26, 32 and 38 s. Old and new ran side by side on the halves of a virtual AMD EPYC, as one release build with a switch.
+Cells are the seconds from a node's heal until it first saw a block in the log, as the median of the twelve and the longest.
+
+| Seed | One at a time | Headers first |
+|---|---|---|
+| 8502 | 8.4, 13.8 | 5.5, 10.3 |
+| 8503 | 7.4, 12.4 | 4.1, 6.1 |
+| 8504 | 7.4, 10.6 | 4.3, 5.7 |
+
+The gain is smaller than the model's. These nodes lacked under 50 batches, and some of their peers were only 20 ms away. The host was 89% busy, and its own host took some of its time.
+Blocks waited up to a minute in all these runs, so they say nothing about waits.
+
 ## What it costs
 
 Flows that share a full line crowd each other. At 2 Mbit/s the fetch takes 13% longer, and at 20 Mbit/s with a short queue peers send 1.4 to 1.55 times the batches' size, against 1.2.
