@@ -1,6 +1,6 @@
 # Telling a full queue from a cut
 
-Date: 2027-01-09 · Kind: decision · Crate: link · Status: stands
+Date: 2027-01-09 · Kind: decision · Crate: link · Status: replaced
 
 The link's searches for detours [kept a shared queue full](one-queue-for-all-lines.md). They must stay quick for real cuts, where one node in 900 may be the only way.
 

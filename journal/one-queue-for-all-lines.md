@@ -1,6 +1,6 @@
 # A queue that all lines share halted the log
 
-Date: 2027-01-09 · Kind: decision · Crate: link · Status: stands
+Date: 2027-01-09 · Kind: decision · Crate: link · Status: replaced
 
 ## How it showed
 
@@ -98,3 +98,7 @@ On `7ddb8595` we ran the reviewer's command beside two small test networks and a
 
 In each, a block had waited about 100 s when the run was ended. Syncs took 1 to 3 ms, and two of the runs relayed over ten datagrams a second from each sampled node, as in the first report.
 So holding back in a crowd has not closed this bug. On an idle host, seed 7177 held on `ff871985`, with a longest wait of 34.4 s.
+
+## Its end
+
+[One budget](a-budget-for-upkeep.md) later replaced holding back, and 900 validators now recover from the pause.

@@ -101,6 +101,23 @@ fn a_collector_repeats_its_questions_only_as_the_last_ones_leave() {
     assert!(ask(&mut routes, 42) < 10);
 }
 
+#[test]
+fn the_dead_take_no_one_elses_turn_while_questions_are_thinned() {
+    let began = Instant::now();
+    let mut routes = Routes::new(0, committee(900).seats().clone(), 0, began);
+    let mut ask = |round| {
+        let mut peers = Vec::from_iter(1..900);
+        routes.thin_out_questions(&mut peers, began + 2 * TICK * round);
+        peers
+    };
+    (0..3).for_each(|round| _ = ask(round));
+    let few = Vec::from_iter((3..50).flat_map(&mut ask));
+    let distinct = BTreeSet::from_iter(&few).len();
+    assert!((50..200).contains(&few.len()) && 10 * distinct > 8 * few.len(), "{few:?}");
+    // No echo has come.
+    assert_eq!(ask(50).len(), 899);
+}
+
 /// Every message starts a check, and every check fails.
 #[test]
 fn a_node_that_takes_most_for_silent_keeps_to_its_budget() {
