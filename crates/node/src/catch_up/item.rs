@@ -77,11 +77,11 @@ impl Item {
 }
 
 /// A batch and its ancestors, until those above a height or down to a snapshot's are all there, or fill a page.
-fn run<'a>(
-    chain: &'a Chain,
+fn run(
+    chain: &Chain,
     (newest, above): (Digest, u64),
     bytes_of: fn(&Batch) -> usize,
-) -> Option<Vec<&'a Batch>> {
+) -> Option<Vec<&Batch>> {
     let mut last = chain.batch(&newest)?;
     let (mut batches, mut bytes) = (vec![last], bytes_of(last));
     let is_anchor = |height: u64| {
