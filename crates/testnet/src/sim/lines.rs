@@ -69,6 +69,10 @@ pub(super) struct Lines {
     cast_us: Vec<Option<u64>>,
     /// By validator: from when it has sent its entries to the present leader.
     led_from_us: Vec<u64>,
+    /// By validator: from when that leader had had copies of its new ones.
+    copied_from_us: Vec<u64>,
+    /// By validator: when it had applied the batch before the latest.
+    seen_before_us: Vec<u64>,
     /// A leader that has not entered the next view by then is not waited for.
     awaited_until_us: u64,
     final_us: u64,
@@ -107,6 +111,8 @@ impl Lines {
             seen_us: zeros.clone(),
             planned_us: zeros.clone(),
             led_from_us: zeros.clone(),
+            copied_from_us: zeros.clone(),
+            seen_before_us: zeros.clone(),
             opened_us: zeros,
             cast_us: Vec::new(),
             awaited_until_us: 0,
@@ -210,6 +216,7 @@ impl Lines {
         if !is_whole || self.patience.round_trip_us() < micros(WIDE_ROUND_TRIP) {
             return;
         }
+        self.copied_from_us.clone_from(&self.seen_before_us);
         let votes = (0..).zip(std::mem::take(&mut self.cast_us));
         let send =
             |(voter, cast_us): (_, Option<_>)| self.wires.send(voter, leader, VOTE_BYTES, cast_us?);
@@ -219,6 +226,13 @@ impl Lines {
             let own_us = (at_us + CERTIFICATE_US).max(self.seen_us[index]);
             self.opened_us[index] = own_us.min(self.opened_us[index]);
         }
+    }
+
+    /// When an entry that is ready at `at_us` first leaves for the present leader. Its sender turns to
+    /// that one at the last batch of the old one, and sends it copies during that batch's view.
+    fn for_the_leader_us(&self, sender: ValidatorId, at_us: u64) -> u64 {
+        let index = usize::from(sender);
+        if at_us >= self.copied_from_us[index] { at_us } else { self.led_from_us[index] }
     }
 
     /// A validator that the proposal has missed fetches it from a signer, once it has the certificate.
@@ -295,8 +309,7 @@ impl Network for Lines {
         if entry.is_in_a_sheet() {
             return self.deliver_vouch(sender, leader, at_us);
         }
-        // It learns of a new leader from the last batch of the old one.
-        let sent_us = (at_us + SYNC_US).max(self.led_from_us[usize::from(sender)]);
+        let sent_us = self.for_the_leader_us(sender, at_us + SYNC_US);
         self.persist(sender, leader, costs::entry_bytes(entry), sent_us)
     }
 
@@ -305,6 +318,7 @@ impl Network for Lines {
         let shown_us = self.view_began_us().saturating_sub(TERM_VIEWS * SHORTEST_HEIGHT_US);
         let loops_us = (self.check_us, SHORTEST_HEIGHT_US.max(self.check_us));
         self.survey = Survey::take(&mut self.wires, leader, loops_us, shown_us);
+        self.copied_from_us.clone_from(&self.seen_us);
         self.hand_over(leader);
         self.led_from_us.clone_from(&self.seen_us);
         self.sheets = Sheets::default();
@@ -343,6 +357,7 @@ impl Network for Lines {
             self.fail_term(now_us, deadline_us, true);
             return false;
         };
+        self.seen_before_us.clone_from(&self.seen_us);
         for (validator, (seen_us, known_us)) in
             (0..).zip(seen_us.into_iter().zip(notarized.known_us))
         {

@@ -28,7 +28,7 @@ impl Lines {
         leader: ValidatorId,
         at_us: u64,
     ) -> u64 {
-        let ready_us = at_us.max(self.led_from_us[usize::from(from)]);
+        let ready_us = self.for_the_leader_us(from, at_us);
         let mut sent = self.sheets.remove(&from).unwrap_or_default();
         sent.lines_us.retain(|&made_us| made_us + UNLOGGED_US > ready_us);
         sent.lines_us.push_back(ready_us);
