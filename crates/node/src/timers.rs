@@ -121,7 +121,9 @@ pub const SUSPECTS_APART: Duration = ms(900);
 pub const LONGEST_SUDDEN_SYNC: Duration = secs(2);
 pub const LONGEST_EXPECTED_SYNC: Duration = secs(5);
 /// A vote's two syncs then hold the lane up for about as long as a busy height's plan would the vote.
-pub const QUICK_SYNC: Duration = ms(5);
+pub const QUICK_SYNC: Duration = ms(20);
+/// Work on a batch waits so long at most for the uplink. A relay's share of a full height fits.
+pub const LONGEST_BURST_AWAITED: Duration = ms(120);
 /// Between two writes of old verdicts. It is the rest that five syncs of 2 s earn.
 pub const LONGEST_REST: Duration = secs(40);
 /// Each reads a little, so that finding damage does not hold up votes.

@@ -170,16 +170,20 @@ impl Network {
         }
     }
 
-    /// Until when the node should put off its votes. Their sync stops the loop, and so the rest of a
-    /// burst, for longer than that takes to leave. Only one burst is waited for at a time.
-    pub fn burst_to_await(&mut self, sync: Duration, now: Instant) -> Option<Instant> {
+    /// Until when the node should put off work that stops its loop, and so the rest of a burst. It
+    /// waits only for one that leaves well within `longest`, and for one at a time.
+    pub fn burst_to_await(&mut self, longest: Duration, now: Instant) -> Option<Instant> {
         let backlog = self.link.backlog();
-        let is_worth_it = !backlog.is_zero() && backlog + SENT_AT_ONCE < sync;
+        let is_worth_it = !backlog.is_zero() && backlog + SENT_AT_ONCE < longest;
         self.burst_ends = match self.burst_ends {
             Some(end) => (now < end).then_some(end),
             None => is_worth_it.then(|| now + backlog),
         };
         self.burst_ends
+    }
+
+    pub fn awaits_burst(&self, now: Instant) -> bool {
+        self.burst_ends.is_some_and(|end| now < end)
     }
 
     fn pace(&mut self) -> Option<Instant> {
