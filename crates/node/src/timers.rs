@@ -151,6 +151,8 @@ pub const REFUSAL_SHOWN_FOR: Duration = secs(10);
 
 // Asking the missing before a block is rejected.
 
+/// No block without a dispute is given up before it is 12 s old, and routine ones are decided sooner.
+pub const CANVASSED_FROM_AGE: Duration = secs(6);
 pub const CANVASSED_EVERY: Duration = ticks(1);
 /// Beyond the usual round trip, for the last ask, a far site and a busy peer.
 pub const CANVASS_GRACE: Duration = ticks(3);
