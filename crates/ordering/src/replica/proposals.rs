@@ -106,14 +106,19 @@ impl Replica {
             self.blame(from, "forged a proposal");
             return false;
         }
+        proposal.complete_with(self.notarization());
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         if let Some(parent) = &proposal.parent
             && !self.on_certified(from, parent.clone(), now)
         {
             return false;
         }
-        let current = self.progress().view;
-        if ballot.view != current && ballot.view != next_term_start(current) {
+        let (current, is_ahead) = (self.progress().view, proposal.is_ahead());
+        let is_expected = match is_ahead {
+            true => ballot.view == current + 1,
+            false => ballot.view == current || ballot.view == next_term_start(current),
+        };
+        if !is_expected {
             return false;
         }
         let Some(ticket) = self.check_proposer(from, proposal.ticket) else { return false };
@@ -133,6 +138,9 @@ impl Replica {
             let lock = self.record.lock.clone().expect("a locked view has a lock");
             self.send(vec![leader], Message::Certified(lock));
         }
-        true
+        if is_ahead {
+            self.check_notarization(now);
+        }
+        self.proposals.contains_key(&ballot.view)
     }
 }
