@@ -25,6 +25,11 @@ fn domain(committee: &Committee, seed: &Digest) -> Digest {
     Digest::of(&[b"lattice-leader", &seed.0, continued.map_or(&[], |history| &history.0)])
 }
 
+fn rank_of(lot: Digest, committee: &Committee) -> u32 {
+    let [high, low, ..] = lot.0;
+    (u32::from(u16::from_be_bytes([high, low])) * u32::from(committee.rules().validators)) >> 16
+}
+
 impl Ticket {
     /// `None` if this validator is no candidate in that term.
     pub fn draw(
@@ -34,8 +39,14 @@ impl Ticket {
         secret: &Secret,
         term: u64,
     ) -> Option<Self> {
-        let ticket = Self { term, holder, beacon: secret.beacon(&domain(committee, seed), term) };
-        (ticket.rank(committee) < CANDIDATES).then_some(ticket)
+        let domain = domain(committee, seed);
+        let is_candidate = || rank_of(secret.beacon_seed(&domain, term), committee) < CANDIDATES;
+        // Among so few, all are.
+        (u32::from(committee.rules().validators) <= CANDIDATES || is_candidate()).then(|| Self {
+            term,
+            holder,
+            beacon: secret.beacon(&domain, term),
+        })
     }
 
     pub fn beats(&self, other: &Self) -> bool {
@@ -44,8 +55,7 @@ impl Ticket {
 
     /// How many validators are expected to hold a better ticket.
     pub(crate) fn rank(&self, committee: &Committee) -> u32 {
-        let [high, low, ..] = self.beacon.seed().0;
-        (u32::from(u16::from_be_bytes([high, low])) * u32::from(committee.rules().validators)) >> 16
+        rank_of(self.beacon.seed(), committee)
     }
 
     pub(crate) fn is_valid(&self, committee: &Committee, seed: &Digest) -> bool {

@@ -27,10 +27,19 @@ fn proof_context() -> impl SigningTranscript {
     attach_rng(signing_context(b"lattice-beacon-proof").bytes(&[]), ChaCha20Rng::from_seed([0; 32]))
 }
 
+fn seed_of(output: &[u8; 32]) -> Digest {
+    Digest::of(&[output])
+}
+
 impl Beacon {
     pub(crate) fn new(key: &Keypair, network: &Digest, view: u64) -> Self {
         let (points, proof, _) = key.vrf_sign_extra(input(network, view), proof_context());
         Self { output: HexBytes(points.to_preout().to_bytes()), proof: HexBytes(proof.to_bytes()) }
+    }
+
+    /// [`Self::seed`] without the proof, which is two-thirds of the work.
+    pub(crate) fn foresee(key: &Keypair, network: &Digest, view: u64) -> Digest {
+        seed_of(&key.vrf_create_hash(input(network, view)).to_preout().to_bytes())
     }
 
     /// Whether this is the beacon of the holder of `draw_key` for this view.
@@ -47,7 +56,7 @@ impl Beacon {
 
     /// It leaves out the proof, which the leader can vary.
     pub fn seed(&self) -> Digest {
-        Digest::of(&[&self.output.0])
+        seed_of(&self.output.0)
     }
 }
 
@@ -62,6 +71,7 @@ mod tests {
         let beacon = leader.beacon(&network, 7);
         assert!(beacon.is_of(&key, &network, 7));
         assert_eq!(beacon, leader.beacon(&network, 7));
+        assert_eq!(beacon.seed(), leader.beacon_seed(&network, 7));
         assert_ne!(beacon.seed(), leader.beacon(&network, 8).seed());
         assert!(!beacon.is_of(&key, &network, 8));
         assert!(!beacon.is_of(&key, &Digest::default(), 7));

@@ -171,6 +171,12 @@ impl Secret {
         shared_work::once("beacon", &inputs, || Beacon::new(&self.draw, network, view))
     }
 
+    /// The seed of that beacon, at a third of its cost.
+    pub fn beacon_seed(&self, network: &Digest, view: u64) -> Digest {
+        let inputs = [&self.seed.0, &network.0, &view.to_be_bytes()[..]];
+        shared_work::once("beacon's seed", &inputs, || Beacon::foresee(&self.draw, network, view))
+    }
+
     /// The X25519 secret shared with the holder of `link_key`.
     pub fn shared_with(&self, link_key: &HexBytes<32>) -> [u8; 32] {
         self.link.diffie_hellman(&link_key.0.into()).to_bytes()
