@@ -139,6 +139,8 @@ pub struct Cluster {
     pub letters_to: Arc<Mutex<[usize; 4]>>,
     /// Of each datagram from a node that starts from now on.
     pub delay: Duration,
+    /// How many of its lane's outputs can wait for such a node.
+    pub lane_room: usize,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -165,7 +167,8 @@ impl Cluster {
         let machines = (0..rules.validators).map(|_| Machine::default()).collect();
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
         let (wires, letters_to, delay) = <_>::default();
-        Self { committee: committee.into(), machines, letters_to, delay, wires, starts: 0, slot: 0 }
+        let (committee, lane_room) = (committee.into(), 256);
+        Self { committee, machines, letters_to, delay, lane_room, wires, starts: 0, slot: 0 }
     }
 
     pub fn plug_in(&self, node: usize) -> impl Socket + use<> {
@@ -239,7 +242,8 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
-        let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
+        let (socket, (lane, outputs)) =
+            (Box::new(self.plug_in(node)), mpsc::channel(self.lane_room));
         self.starts += 1;
         let machine = &mut self.machines[node];
         // As in a test network, so that some may begin the log without the rest.
@@ -295,12 +299,16 @@ impl Cluster {
 
     /// A new block of every shard, to node 0.
     pub fn submit_round(&mut self) {
+        self.submit_round_to(0);
+    }
+
+    pub fn submit_round_to(&mut self, node: usize) {
         self.slot += 1;
         for shard in 0..self.committee.rules().shards {
             let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
             let block = Block { shard, slot: self.slot, units: 1, salt, result };
             let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
-            let node = self.node(0).clone();
+            let node = self.node(node).clone();
             tokio::spawn(async move { node.submit(Entry::Block(block.into())).await });
         }
     }

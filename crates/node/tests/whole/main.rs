@@ -1,5 +1,6 @@
 //! Whole nodes in virtual time, in what lies outside the fault simulation's promises and sizes.
 
+mod ahead;
 mod ancestors;
 mod canvass;
 mod cluster;

@@ -1,3 +1,4 @@
+mod ahead;
 mod collecting;
 mod deferred;
 mod extremes;

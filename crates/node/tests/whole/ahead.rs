@@ -1,0 +1,51 @@
+//! Heavy traffic among seven far nodes, whose rounds take longer than the pace.
+
+use crate::cluster::{Cluster, pass};
+use lattice_node::{Message, Tap};
+use lattice_ordering::Message::Proposal;
+use lattice_protocol::{Decision, Rules, ValidatorId};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+const SHARDS: u16 = 220;
+const ROUNDS: usize = 24;
+
+/// Notes the views whose proposals came ahead.
+#[derive(Clone, Default)]
+struct Watcher(Arc<Mutex<BTreeSet<u64>>>);
+
+impl Tap for Watcher {
+    fn inbound(&mut self, _: ValidatorId, message: Message) -> Option<Message> {
+        if let Message::Ordering(Proposal { proposal, .. }) = &message
+            && proposal.is_ahead()
+        {
+            self.0.lock().unwrap().insert(proposal.ballot().view);
+        }
+        Some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_propose_ahead_only_in_heavy_traffic_and_lose_no_term_by_it() {
+    let rules = Rules { validators: 7, shards: SHARDS, backers: 1, checkers: 3, ..<_>::default() };
+    let (mut cluster, watcher) = (Cluster::stopped(rules), Watcher::default());
+    (cluster.delay, cluster.lane_room) = (Duration::from_millis(110), 1 << 12);
+    cluster.machines.iter_mut().for_each(|machine| machine.vouches = true);
+    (0..7).for_each(|node| cluster.start(node, Some(Box::new(watcher.clone()))));
+    pass(10).await;
+    let abandoned = cluster.node(0).stats().terms_abandoned;
+    assert!(watcher.0.lock().unwrap().is_empty());
+    for round in 0..ROUNDS {
+        cluster.submit_round_to(round % 7);
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    pass(5).await;
+    assert!(watcher.0.lock().unwrap().len() >= 5, "{:?}", watcher.0);
+    assert_eq!(cluster.node(0).stats().terms_abandoned, abandoned);
+    let verdicts = cluster.node(0).archive().page(0, usize::MAX, usize::MAX).unwrap();
+    let accepted = verdicts.iter().filter(|verdict| verdict.decision == Decision::Accept);
+    assert_eq!(accepted.count(), ROUNDS * usize::from(SHARDS));
+}
