@@ -75,6 +75,13 @@ fn nor_do_those_who_leave_out_only_its_reports() {
     assert_right_on_slow_heights(Trick::Sift, 0..64);
 }
 
+#[test]
+fn censors_who_win_most_terms_of_a_minute_on_slow_heights_delay_no_block() {
+    let mut plan = Plan { may_be_late: false, ..on_slow_heights(Trick::Censor, 0) };
+    plan.traffic.lasts = 40_000;
+    assert_not_late(&plan, "censors");
+}
+
 /// They win six terms in a row, as two of seven do from about one term in 2,000.
 #[test]
 #[should_panic(expected = "censors made verdicts late")]

@@ -1,4 +1,4 @@
-//! Heavy traffic among seven far nodes, whose rounds take longer than the pace.
+//! Heavy traffic among ten far nodes, whose rounds take longer than the pace.
 
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
@@ -10,8 +10,8 @@ use std::{
     time::Duration,
 };
 
-const SHARDS: u16 = 220;
-const ROUNDS: usize = 24;
+const SHARDS: u16 = 700;
+const ROUNDS: usize = 8;
 
 /// Notes the views whose proposals came ahead.
 #[derive(Clone, Default)]
@@ -30,20 +30,20 @@ impl Tap for Watcher {
 
 #[tokio::test(start_paused = true)]
 async fn leaders_propose_ahead_only_in_heavy_traffic_and_lose_no_term_by_it() {
-    let rules = Rules { validators: 7, shards: SHARDS, backers: 1, checkers: 3, ..<_>::default() };
+    let rules = Rules { validators: 10, shards: SHARDS, backers: 1, checkers: 6, ..<_>::default() };
     let (mut cluster, watcher) = (Cluster::stopped(rules), Watcher::default());
     (cluster.delay, cluster.lane_room) = (Duration::from_millis(110), 1 << 12);
     cluster.machines.iter_mut().for_each(|machine| machine.vouches = true);
-    (0..7).for_each(|node| cluster.start(node, Some(Box::new(watcher.clone()))));
+    (0..10).for_each(|node| cluster.start(node, Some(Box::new(watcher.clone()))));
     pass(10).await;
     let abandoned = cluster.node(0).stats().terms_abandoned;
     assert!(watcher.0.lock().unwrap().is_empty());
     for round in 0..ROUNDS {
-        cluster.submit_round_to(round % 7);
-        tokio::time::sleep(Duration::from_millis(250)).await;
+        cluster.submit_round_to(round);
+        tokio::time::sleep(Duration::from_millis(750)).await;
     }
     pass(5).await;
-    assert!(watcher.0.lock().unwrap().len() >= 5, "{:?}", watcher.0);
+    assert!(watcher.0.lock().unwrap().len() >= 3, "{:?}", watcher.0);
     assert_eq!(cluster.node(0).stats().terms_abandoned, abandoned);
     let verdicts = cluster.node(0).archive().page(0, usize::MAX, usize::MAX).unwrap();
     let accepted = verdicts.iter().filter(|verdict| verdict.decision == Decision::Accept);

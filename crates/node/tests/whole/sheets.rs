@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
-use lattice_protocol::{Decision, Entry, Rules, ValidatorId};
+use lattice_protocol::{Block, BlockRef, Decision, Entry, Rules, ValidatorId};
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -16,6 +16,8 @@ pub struct Watcher {
     pub logged: Arc<Mutex<Vec<Entry>>>,
     pub loses_sheets: bool,
     pub forges_sheets: bool,
+    /// With each of its sheets, it asks all for their answers on these.
+    pub canvasses: Vec<BlockRef>,
 }
 
 impl Tap for Watcher {
@@ -23,6 +25,10 @@ impl Tap for Watcher {
         match &mut message {
             Message::Sheet(_) if self.loses_sheets => return Vec::new(),
             Message::Sheet(brief) if self.forges_sheets => brief.signature.0[0] ^= 1,
+            Message::Sheet(_) if !self.canvasses.is_empty() => {
+                let question = Message::Canvass(self.canvasses.clone());
+                return vec![(vec![0, 1, 2], question), (to, message)];
+            }
             _ => {}
         }
         vec![(to, message)]
@@ -61,6 +67,23 @@ async fn forged_sheets_cost_no_term_and_no_verdict() {
         logged.len() == 15
             && logged.iter().all(|it| it.is_in_a_sheet() && it.validator() < Some(3))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_canvass_about_routine_blocks_takes_no_vouch_out_of_its_sheet() {
+    let (mut cluster, watcher) = (stopped(true), Watcher::default());
+    let (salt, result) = <_>::default();
+    let block = |shard| Block { shard, slot: 1, units: 1, salt, result }.reference();
+    cluster.delay = Duration::from_millis(10);
+    cluster.start(0, Some(Box::new(watcher.clone())));
+    (1..3).for_each(|node| cluster.start(node, None));
+    let canvasses = (0..5).map(block).collect();
+    cluster.start(3, Some(Box::new(Watcher { canvasses, ..Watcher::default() })));
+    pass(3).await;
+    cluster.submit_round();
+    pass(5).await;
+    assert_eq!(accepted(&cluster), 5);
+    assert!(watcher.logged.lock().unwrap().iter().all(Entry::is_in_a_sheet));
 }
 
 #[tokio::test(start_paused = true)]
