@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, pass};
 use lattice_node::{Message, Tap};
 use lattice_ordering::Message::Proposal;
-use lattice_protocol::{Decision, Rules, ValidatorId};
+use lattice_protocol::{Rules, ValidatorId};
 use std::{
     collections::BTreeSet,
     sync::{Arc, Mutex},
@@ -45,7 +45,8 @@ async fn leaders_propose_ahead_only_in_heavy_traffic_and_lose_no_term_by_it() {
     pass(5).await;
     assert!(watcher.0.lock().unwrap().len() >= 3, "{:?}", watcher.0);
     assert_eq!(cluster.node(0).stats().terms_abandoned, abandoned);
-    let verdicts = cluster.node(0).archive().page(0, usize::MAX, usize::MAX).unwrap();
-    let accepted = verdicts.iter().filter(|verdict| verdict.decision == Decision::Accept);
-    assert_eq!(accepted.count(), ROUNDS * usize::from(SHARDS));
+    for node in 0..10 {
+        let verdicts = cluster.node(node).settled().ledger.verdict_count();
+        assert_eq!(verdicts as usize, ROUNDS * usize::from(SHARDS));
+    }
 }

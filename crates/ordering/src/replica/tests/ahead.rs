@@ -20,7 +20,8 @@ fn deliver(network: &mut Network, proposal: Box<Proposal>) -> Ballot {
 
 fn with_first_vote() -> (Network, Ballot) {
     let mut network = Network::joined(<_>::default());
-    let first = network.propose(1, None, 1);
+    network.certify(Ballot::nullify(4));
+    let first = network.propose(5, None, 1);
     assert_eq!(network.votes(), [first]);
     (network, first)
 }
@@ -45,7 +46,7 @@ fn it_gets_a_vote_only_once_its_parent_is_notarized_whichever_comes_first() {
 #[test]
 fn it_gets_no_vote_if_anything_but_its_parents_notarization_opens_the_view() {
     let rival = |first| Ballot { header: <_>::default(), ..first };
-    for opening in [rival, draft, |_| Ballot::nullify(1)] {
+    for opening in [rival, draft, |_| Ballot::nullify(5)] {
         for is_overtaken in [false, true] {
             let (mut network, first) = with_first_vote();
             if is_overtaken {
@@ -65,7 +66,7 @@ fn its_leader_may_replace_one_that_has_lost_its_parent() {
     let proposal = ahead_of(&network, Ballot { header: <_>::default(), ..first }, 2);
     deliver(&mut network, proposal);
     let parent: CertifiedBallot = network.certify(first);
-    let second = network.propose(2, Some(&parent), 3);
+    let second = network.propose(6, Some(&parent), 3);
     assert_eq!(network.votes(), [finalize(first), second]);
 }
 
@@ -73,7 +74,7 @@ fn its_leader_may_replace_one_that_has_lost_its_parent() {
 fn a_relay_passes_it_on_at_once() {
     let (mut network, first) = with_first_vote();
     let proposal = ahead_of(&network, first, 2);
-    let (leader, peer) = (proposal.leader(), network.tickets(1)[1].holder);
+    let (leader, peer) = (proposal.leader(), network.tickets(5)[1].holder);
     let message = |relay_to| Message::Proposal { proposal: proposal.clone(), relay_to };
     assert_eq!(sent(network.receive(leader, message(vec![peer]))), [(peer, message(vec![]))]);
 }
@@ -82,7 +83,7 @@ fn a_relay_passes_it_on_at_once() {
 fn none_may_begin_a_term() {
     let (mut network, first) = with_first_vote();
     let parent = network.certify(first);
-    let second = network.propose(2, Some(&parent), 2);
+    let second = network.propose(6, Some(&parent), 2);
     let proposal = ahead_of(&network, second, 3);
     let (leader, relay_to) = (proposal.leader(), Vec::new());
     let actions = network.receive(leader, Message::Proposal { proposal, relay_to });
