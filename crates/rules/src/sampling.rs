@@ -1,7 +1,7 @@
 //! A block's public order of validators, and margins in it (O1 to O3).
 
 use crate::Log2;
-use lattice_protocol::{Digest, Seats, ValidatorId};
+use lattice_protocol::{Digest, Rules, Seats, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{ops::RangeInclusive, sync::Arc};
 
@@ -69,18 +69,41 @@ fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
     (weight as u32).max(APPROVAL_WEIGHT) + u32::from(has_list)
 }
 
-/// Liars see about 810,000 heights' seeds a day. If they win on one seed in so many, by any of its
-/// orders and walks, that makes the chance a day of `docs/protocol.md`.
-const SEEDS_FOR_A_WIN: u128 = 17_000_000_000;
+/// Liars see about 1,380,000 heights' seeds a day at a height every 250 ms (`journal/windows.md`). If they
+/// win on one seed in so many, by any of its orders and walks, that makes the chance a day of `docs/protocol.md`.
+const SEEDS_FOR_A_WIN: u128 = 28_000_000_000;
 /// They share little more than they would if each block had its own.
 const MOST_WINDOWS: u128 = 64;
-/// Only rules that the bound does not cover afford fewer, and these have always had so many.
+/// With fewer, a few validators would get all of a height's blocks. A network that cannot afford so
+/// many keeps a slower pace instead.
 const LEAST_WINDOWS: u128 = 16;
 
-/// How many orders a height may have, since each is a try for liars to reach `margin` by themselves.
+/// B5. A larger network needs more windows for a height's samples to reach all of it, and a wider
+/// margin pays for those tries.
+pub fn accepting_margin(rules: &Rules) -> u16 {
+    rules.accepting_margin().max(match rules.validators {
+        ..=900 => 0,
+        901..=950 => 36,
+        951..=1250 => 37,
+        1251..=1650 => 38,
+        _ => 39,
+    })
+}
+
+/// How many orders a height has.
 pub fn windows(seats: &Seats, margin: u16) -> usize {
+    affordable_windows(seats, margin).max(LEAST_WINDOWS) as usize
+}
+
+/// Whether the bound holds at a height every 250 ms (W12).
+pub fn affords_the_quick_pace(seats: &Seats, margin: u16) -> bool {
+    affordable_windows(seats, margin) >= LEAST_WINDOWS
+}
+
+/// Each is a try for liars to reach `margin` by themselves.
+fn affordable_windows(seats: &Seats, margin: u16) -> u128 {
     // By reflection, they do so in the walk that skips no one in C(n, f − m) of the C(n, f) cases. A
-    // list's walk is no likelier.
+    // list's walk is about as likely, and the tests compute it exactly.
     let (liars, honest) = (seats.faulty() as u128, seats.quorum() as u128);
     let enough = MOST_WINDOWS * WALKS as u128 * SEEDS_FOR_A_WIN;
     let longer = |odds: u128, step: u128| match liars.saturating_sub(step) {
@@ -88,7 +111,7 @@ pub fn windows(seats: &Seats, margin: u16) -> usize {
         left => (odds * (honest + 1 + step) / left).min(enough << 20),
     };
     let odds = (0..margin.into()).fold(1 << 20, longer) >> 20;
-    (odds / (WALKS as u128 * SEEDS_FOR_A_WIN)).max(LEAST_WINDOWS) as usize
+    odds / (WALKS as u128 * SEEDS_FOR_A_WIN)
 }
 
 /// All that an [`Order`] follows from, and all of it that is stored.

@@ -1,5 +1,7 @@
 use lattice_protocol::{Digest, Rules, Seats};
-use lattice_rules::sampling::{APPROVAL_WEIGHT, Draw, Order, SkipList, windows};
+use lattice_rules::sampling::{
+    APPROVAL_WEIGHT, Draw, Order, SkipList, accepting_margin, affords_the_quick_pace, windows,
+};
 
 /// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
 /// every honest validator is silent, and all who are skipped are honest.
@@ -30,30 +32,46 @@ fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
     passed
 }
 
+/// The seeds that liars see in a day of honest terms with heights of `pace_s`.
+fn seeds_a_day(pace_s: f64) -> f64 {
+    // Just `k` of their tickets beat the best honest one with this chance.
+    let chance = |k: i32| 2.0 / 3.0 * 3f64.powi(-k);
+    let mean = |of: fn(f64) -> f64| (1..60).map(|k| chance(k) * of(k.into())).sum::<f64>();
+    // They could go on by any of those, or by a term without a first view. They see where each way leads,
+    // and need not take it.
+    let tickets = mean(|k| k) / (1.0 - mean(|k| k + 1.0));
+    (1.0 + tickets) * 86_400.0 / pace_s
+}
+
 /// `docs/protocol.md` builds its chance a day on these figures.
 #[test]
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
-    const SEEDS_A_DAY: f64 = 810_000.0;
     // The largest network with each margin, and sizes at which the number of windows binds.
-    let sizes = [(100, 35), (630, 35), (750, 35), (900, 35), (900, 36), (999, 36), (1023, 37)];
-    for (validators, margin) in sizes.into_iter().chain([(1248, 37), (1650, 38), (1998, 39)]) {
+    for validators in [100, 345, 630, 750, 810, 900, 948, 1023, 1248, 1650, 1998] {
+        // An upgraded network keeps these checkers at any size.
         let rules = Rules { validators, ..Rules::default() };
+        let (seats, margin) = (Seats::full(validators), accepting_margin(&rules));
         let chance = |skipped| chance_of_passing(&rules, skipped, margin);
         let worst_list = (1..=validators / 3).map(chance).fold(0.0, f64::max);
         let by_any_walk = chance(0) + 2.0 * worst_list;
-        let windows = windows(&Seats::full(validators), margin);
-        let a_day = by_any_walk * windows as f64 * SEEDS_A_DAY;
+        let usual_pace_s = (480e-6 * f64::from(validators)).clamp(0.25, 0.43);
+        let pace_s = if affords_the_quick_pace(&seats, margin) { 0.25 } else { usual_pace_s };
+        let windows = windows(&seats, margin);
+        let a_day = by_any_walk * windows as f64 * seeds_a_day(pace_s);
         println!(
-            "{validators}, {margin}: {by_any_walk:.1e} in {windows} orders, {a_day:.1e} a day"
+            "{validators}, {margin}: {by_any_walk:.1e} in {windows} orders every {pace_s:.2} s, \
+             {a_day:.1e} a day"
         );
-        assert!(a_day < 5e-5);
+        assert!(a_day < 5e-5 && (validators > 100 || by_any_walk < 1e-20));
     }
 }
 
 #[test]
 fn the_samples_of_a_height_lie_side_by_side() {
-    let (shuffle, windows) = (order(1023, 0, &[], &[]), windows(&Seats::full(1023), 37));
-    for (blocks, length, most) in [(16, 37, 1), (14, 50, 1), (62, 39, 4), (170, 39, 10)] {
+    let (shuffle, usual) = (order(1023, 0, &[], &[]), windows(&Seats::full(1023), 37));
+    let of_56 = [(56, 16, 37, 1), (56, 14, 50, 1), (56, 62, 39, 4), (56, 170, 39, 10)];
+    let of_usual = [(usual, 16, 37, 1), (usual, 14, 50, 1), (usual, 170, 39, 12)];
+    for (windows, blocks, length, most) in of_56.into_iter().chain(of_usual) {
         let mut runs = [0; 1023];
         for order in (0..blocks).map(|nth| shuffle.window(nth, windows)) {
             order.first(length).iter().for_each(|&id| runs[usize::from(id)] += 1);

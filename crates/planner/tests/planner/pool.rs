@@ -136,7 +136,7 @@ fn the_pace_follows_the_last_round_while_there_is_work() {
 
 #[test]
 fn many_answers_quicken_the_pace_of_a_large_network_until_they_have_long_ceased() {
-    let mut net = Planned::new(900, 3, 30);
+    let mut net = Planned::new(900, 3, 31);
     let pace_ms = |Planned { net, planner }: &Planned| {
         planner.pace(&Pool::default(), &net.ledger, Duration::from_secs(1)).as_millis()
     };
@@ -154,6 +154,10 @@ fn many_answers_quicken_the_pace_of_a_large_network_until_they_have_long_ceased(
     assert_eq!(pace_ms(&net), 250);
     net.wait(2);
     assert_eq!(pace_ms(&net), 600);
+
+    let mut net = Planned::new(900, 3, 30);
+    answer(&mut net, 4);
+    assert_eq!(pace_ms(&net), 600, "its margin does not pay for more heights");
 }
 
 #[test]
