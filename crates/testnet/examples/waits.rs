@@ -192,12 +192,14 @@ fn main() -> anyhow::Result<()> {
     }
     println!("  ages of all disputes: {}", mean_ages(&disputes));
     println!("  of the slowest 5%: {}", mean_ages(&disputes[..disputes.len().div_ceil(20)]));
+    let logged = |(block, trace): &&(BlockRecord, Trace)| Some(block.final_s? - trace.stages_s[0]);
     let opened = |(block, _): &&(BlockRecord, Trace)| Some(block.final_s? - block.disputed_s?);
     println!(
-        "  pooled p50/p90/p99/max: disputed={} opened={} undisputed={} punished={}/{} slashes={} \
-         unbacked={} let_off={} rejected={} broken={} busy_lanes={:.0} \
+        "  pooled p50/p90/p99/max: disputed={} logged={} opened={} undisputed={} punished={}/{} \
+         slashes={} unbacked={} let_off={} rejected={} broken={} busy_lanes={:.0} \
          reports/dispute={:.0} reports/s={:.0} heights/s={:.2}",
         percentiles(disputes.iter().map(|(block, _)| wait_s(block))),
+        percentiles(disputes.iter().filter_map(logged)),
         percentiles(disputes.iter().filter_map(opened)),
         percentiles(runs.iter().flat_map(|run| run.undisputed_s.iter().copied())),
         sum(|run| run.summary.whole.bad_punished as f64),
