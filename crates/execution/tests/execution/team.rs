@@ -3,7 +3,7 @@
 use crate::bench::*;
 use lattice_execution::{Fault, LaneFigures, Output, Place, Runner};
 use lattice_ledger::Band;
-use lattice_planner::{Agenda, Duty, DutyKind};
+use lattice_planner::{Agenda, Duty, DutyKind, Priority};
 use lattice_protocol::Reading;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -38,6 +38,24 @@ fn a_seat_goes_to_an_idle_lane_or_else_interrupts_the_least_urgent_work() {
         take_turns(&mut lanes);
         lanes.iter_mut().for_each(|bench| bench.assign(&[disputes[0], disputes[1], seat]));
         take_turns(&mut lanes);
+        assert_eq!(begun(&lanes), expected);
+    }
+}
+
+#[test]
+fn an_urgent_run_interrupts_an_only_lanes_seat_and_otherwise_takes_the_next_free_lane() {
+    let seats =
+        [(0, 900_000), (1, 300_000)].map(|(slot, units)| duty(DutyKind::Check, slot, units));
+    let urgent = Duty { priority: Priority::Urgent, ..duty(DutyKind::Dispute, 9, 5 * SECOND) };
+    for (count, expected) in [(1, vec![vec![0, 9]]), (2, vec![vec![0], vec![1, 9]])] {
+        let mut lanes = lanes(count, &seats);
+        take_turns(&mut lanes);
+        lanes.iter_mut().for_each(|bench| bench.assign(&[urgent, seats[0], seats[1]]));
+        take_turns(&mut lanes);
+        assert_eq!(begun(&lanes).concat().contains(&9), count == 1);
+        while !begun(&lanes).concat().contains(&9) {
+            take_turns(&mut lanes);
+        }
         assert_eq!(begun(&lanes), expected);
     }
 }
