@@ -172,7 +172,10 @@ fn crews(rules: Rules, lanes: u64, disputes: usize) -> Vec<bool> {
         net.log(&claims);
         (0..disputes).map(|_| net.disputed(Class::Bad).0).collect()
     });
-    blocks.into_iter().map(|block| net.called(block, Booked).len() > 50).collect()
+    blocks
+        .into_iter()
+        .map(|block| net.called(block, Booked).len() + net.called(block, Urgent).len() > 50)
+        .collect()
 }
 
 #[test]
@@ -180,6 +183,32 @@ fn past_the_ceiling_some_disputes_get_no_crew_unless_there_are_lanes_for_them() 
     let one_lane = crews(rules(VALIDATORS, 1, 2), 1, 40);
     assert!(!one_lane[..8].contains(&false) && one_lane[..24].contains(&false));
     assert!(!crews(rules(VALIDATORS, 1, 2), 4, 40)[..24].contains(&false));
+}
+
+fn with_lanes(lanes: u64) -> Planned {
+    let mut net = Planned::new(VALIDATORS, 1, 12);
+    net.log(Vec::from_iter((0..VALIDATORS).map(|id| net.net.lanes(id, lanes))));
+    net
+}
+
+#[test]
+fn crews_go_before_all_seats_on_half_of_the_lanes() {
+    for (lanes, reserved) in [(1, 0), (4, 2), (10, 5)] {
+        let mut net = with_lanes(lanes);
+        let blocks = net.act(|net| [(); 6].map(|()| net.disputed(Class::Bad).0));
+        let is_first = blocks.map(|block| net.called(block, Urgent).len() > 50);
+        assert_eq!(is_first, std::array::from_fn(|nth| nth < reserved), "{lanes} lanes");
+    }
+}
+
+#[test]
+fn a_head_start_on_reserved_lanes_takes_no_seats_vote_away() {
+    let mut net = with_lanes(4);
+    let block = net.act(Net::submit);
+    net.report(&net.net.backers(block), block, valid(400));
+    assert!(net.called(block, Urgent).len() > 50);
+    let kind = |id| net.duty(id, block).map(|it| it.kind);
+    assert!(net.net.checkers(block).into_iter().all(|id| kind(id) == Some(DutyKind::Check)));
 }
 
 #[test]
