@@ -103,7 +103,7 @@ fn a_block_with_staked_backers_and_votes_against_it_gets_its_class_first_but_not
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
-    let free = net.called(first, IfBegun);
+    let free = net.called(first, Spare);
     let is_asked = |id| net.duty(id, second).is_none_or(|duty| duty.priority <= Booked);
     assert!((25..30).contains(&free.len()) && free.into_iter().all(is_asked));
 }
@@ -322,9 +322,19 @@ fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_ar
             (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
             missing.iter().filter(|&&id| is_asked(&net, id)).count()
         });
-        assert!(asked[0] < missing.len() / 2 || !has_long_grace, "{asked:?}");
-        assert_eq!(asked[1], missing.len());
+        assert_eq!(asked, [missing.len(); 2]);
     }
+}
+
+#[test]
+fn a_crew_grows_by_an_eighth_of_those_that_it_cannot_count_on() {
+    let mut net = net();
+    let block = net.act(quick);
+    let crew = net.called(block, Booked).len();
+    let dissenters = net.net.silent(block)[..16].to_vec();
+    net.read(&dissenters, block, valid(2900));
+    let others = net.called(block, Booked).into_iter().filter(|id| !dissenters.contains(id));
+    assert_eq!(others.count(), crew + 2);
 }
 
 #[test]
