@@ -7,6 +7,7 @@ use clap::Parser;
 use lattice_ledger::{Class, Effects, Ledger, OpenBlock};
 use lattice_planner::Planner;
 use lattice_testnet::{
+    floor::{Demand, floor_s, routine_share},
     plan::{Plan, Truth},
     records::BlockRecord,
     scenario::{Scenario, ScenarioArgs},
@@ -29,6 +30,9 @@ struct Args {
     /// Show what is open, and whom the planner has given up, every five seconds.
     #[arg(long)]
     timeline: bool,
+    /// Also work out the least p99 that the lanes allow.
+    #[arg(long)]
+    floor: bool,
     #[command(flatten)]
     timing: TimingArgs,
 }
@@ -41,6 +45,8 @@ struct Trace {
     /// Its count of reports at each height that changed it.
     reports: Vec<(f64, usize)>,
     stages_s: [f64; STAGES.len()],
+    /// The estimate that refutes its backers.
+    refuting_s: f64,
 }
 
 /// A stage that it never reached ends with its verdict.
@@ -71,6 +77,8 @@ struct Run {
     /// Blocks that were refused undisputed, though enough liars had vouched to back them.
     let_off: usize,
     lane_s: f64,
+    /// On idle lanes, and beside equal shares of the routine work.
+    floors_s: Option<[f64; 2]>,
 }
 
 fn show(ledger: &Ledger, planner: &Planner) {
@@ -113,6 +121,8 @@ fn run(args: &Args, scenario: Scenario) -> Run {
         for open in effects.closed.iter().filter(|open| open.dispute().is_some()) {
             let trace = traces.entry((open.block.shard, open.block.slot)).or_default();
             trace.stages_s = stages_s(open, ledger.now_us());
+            let refuting_us = ledger.rules().estimate_refuting(open.backed_estimate_us());
+            trace.refuting_s = refuting_us as f64 / 1e6;
         }
         for open in effects.closed.iter().filter(|open| open.dispute().is_none()) {
             let has_liars = open.evidence.len() >= ledger.rules().backers.into();
@@ -120,19 +130,32 @@ fn run(args: &Args, scenario: Scenario) -> Run {
         }
         Vec::new()
     };
-    let records = simulate_against(Plan::new(scenario), args.timing.timing(), |_, _| {}, watch);
+    let plan = Plan::new(scenario);
+    let records = simulate_against(plan.clone(), args.timing.timing(), |_, _| {}, watch);
     let (disputed, undisputed): (Vec<BlockRecord>, Vec<_>) =
         records.blocks.iter().partition(|block| block.disputed_s.is_some());
     let traced = |it: BlockRecord| (it, traces.remove(&(it.shard, it.slot)).unwrap_or_default());
+    let disputes = Vec::from_iter(disputed.into_iter().map(traced));
     Run {
         summary: Summary::of(&records),
-        disputes: disputed.into_iter().map(traced).collect(),
+        floors_s: args.floor.then(|| floors_s(&plan, &disputes)),
+        disputes,
         undisputed_s: undisputed.iter().map(wait_s).collect(),
         heights,
         reports,
         let_off,
         lane_s: records.measurements.usage.iter().map(|usage| usage.busy_us as f64 / 1e6).sum(),
     }
+}
+
+fn floors_s(plan: &Plan, disputes: &[(BlockRecord, Trace)]) -> [f64; 2] {
+    let demand = |(record, trace): &(BlockRecord, Trace)| {
+        let block = plan.block(record.shard, record.slot)?;
+        let most_s = if block.truth == Truth::Good { f64::INFINITY } else { trace.refuting_s };
+        Some(Demand { block, work_s: block.work.as_secs_f64().min(most_s) })
+    };
+    [0.0, routine_share(plan)]
+        .map(|share| floor_s(plan, disputes.iter().filter_map(demand).collect(), share))
 }
 
 fn wait_s(block: &BlockRecord) -> f64 {
@@ -188,6 +211,13 @@ fn main() -> anyhow::Result<()> {
             "  on shards that do not flood: disputed={} undisputed={}",
             by_seed(|run| Some(run.summary.without_floods().disputed_wait_s?.p99)),
             by_seed(|run| Some(run.summary.without_floods().undisputed_wait_s?.p99)),
+        );
+    }
+    if args.floor {
+        println!(
+            "  floor={} beside_seats={}",
+            by_seed(|run| Some(run.floors_s?[0])),
+            by_seed(|run| Some(run.floors_s?[1])),
         );
     }
     println!("  ages of all disputes: {}", mean_ages(&disputes));

@@ -6,6 +6,7 @@ mod client;
 pub mod clock;
 pub mod commands;
 pub mod conduct;
+pub mod floor;
 pub mod machine;
 pub mod outcome;
 pub mod plan;
