@@ -314,14 +314,16 @@ fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_ar
 }
 
 #[test]
-fn a_crew_grows_by_an_eighth_of_those_that_it_cannot_count_on() {
-    let mut net = net();
-    let block = net.act(quick);
-    let crew = net.called(block, Booked).len();
-    let dissenters = net.net.silent(block)[..16].to_vec();
-    net.read(&dissenters, block, valid(2900));
-    let others = net.called(block, Booked).into_iter().filter(|id| !dissenters.contains(id));
-    assert_eq!(others.count(), crew + 2);
+fn a_crew_on_reserved_lanes_grows_by_an_eighth_of_those_that_it_cannot_count_on() {
+    for (lanes, priority, growth) in [(4, Urgent, 2), (1, Booked, 0)] {
+        let mut net = with_lanes(lanes);
+        let block = net.act(quick);
+        let crew = net.called(block, priority).len();
+        let dissenters = net.net.silent(block)[..16].to_vec();
+        net.read(&dissenters, block, valid(2900));
+        let others = net.called(block, priority).into_iter().filter(|id| !dissenters.contains(id));
+        assert_eq!(others.count(), crew + growth, "{lanes} lanes");
+    }
 }
 
 #[test]
