@@ -1,5 +1,5 @@
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Awaited, BenchCause, Class, INITIAL_STAKE};
+use lattice_ledger::{AlarmKind, Awaited, Band, BenchCause, Class, INITIAL_STAKE};
 use lattice_protocol::*;
 use std::ops::Range;
 
@@ -465,6 +465,18 @@ fn stragglers_get_a_second_only_in_a_lone_dispute_that_most_have_finished() {
         let verdicts = net.report_all(&net.unreported(block)[..22], block, reading).verdicts;
         assert_eq!((verdicts.is_empty(), !net.wait(1).verdicts.is_empty()), (waits, waits));
     }
+}
+
+#[test]
+fn a_quick_blocks_stragglers_get_only_as_long_as_a_slow_machine_takes_to_run_it() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.disputed(Class::Short);
+    let Some(Band::Short { high_us, .. }) = net.open(block).band else { panic!("it has no band") };
+    let wait_us = high_us * 3 / 2;
+    assert!(wait_us < SECOND);
+    assert!(net.report_all(&net.unreported(block)[..22], block, valid(400)).verdicts.is_empty());
+    assert!(net.after(wait_us - 1, &[]).verdicts.is_empty());
+    assert_eq!(net.after(1, &[]).verdicts.len(), 1);
 }
 
 /// Waiting for it would hold lanes that the other dispute needs.
