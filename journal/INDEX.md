@@ -438,6 +438,7 @@
 - 2027-01-09 [A sudden flood denied a working checker its dispute](sudden-flood.md)
 - 2027-01-10 [An election is one handover](an-election-is-one-handover.md)
 - 2027-01-10 [Disputes that old lanes left open](disputes-that-old-lanes-left-open.md)
+- 2027-01-10 [Parents and heads: only an acceptance waits](parents-and-heads.md)
 - 2027-01-10 [Lack of data is never a verdict](parking.md)
 
 ### Fixes that were undone
@@ -516,8 +517,7 @@
 - 2027-01-06 [Repairing fragments without knowing the delay](link-repair.md)
 - 2027-01-08 [Finding the uplink's rate, and keeping to it](pacing.md)
 - 2027-01-08 [History takes the room that is left](room-for-history.md)
-- 2027-01-09 [Telling a full queue from a cut](holding-back-in-a-crowd.md)
-- 2027-01-09 [A queue that all lines share halted the log](one-queue-for-all-lines.md)
+- 2027-01-10 [One budget for what a node sends in answer to silence](a-budget-for-upkeep.md)
 - 2027-01-10 [Host names with several addresses](names-with-several-addresses.md)
 
 ### Bugs
@@ -538,6 +538,11 @@
 - 2027-01-09 [One slow clock in a bare quorum stretched heights 25-fold](a-slow-clock.md)
 - 2027-01-09 [Hung host names held up a start](hung-names-at-a-start.md)
 
+### Replaced since
+
+- 2027-01-09 [Telling a full queue from a cut](holding-back-in-a-crowd.md)
+- 2027-01-09 [A queue that all lines share halted the log](one-queue-for-all-lines.md)
+
 ## node
 
 ### Key decisions
@@ -557,8 +562,12 @@
 - 2027-01-09 [A voter's folder did not show what it had helped to make final](finalize-votes-wait-for-the-journal.md)
 - 2027-01-10 [Files of 0.5.0 or earlier are not believed alone](files-that-are-not-believed-alone.md)
 - 2027-01-10 [Going on past lost hashes](going-on-past-lost-hashes.md)
+- 2027-01-10 [A node that is behind fetches headers first, and then batches from many peers](headers-first.md)
+- 2027-01-10 [Leavers that vanish before the elected have heard](leavers-that-vanish.md)
 - 2027-01-10 [Witnesses' letters keep the bytes of 0.6.0](letters-that-never-change.md)
+- 2027-01-10 [One standing for the node, and one owner of a submission](one-standing.md)
 - 2027-01-10 [Followers prove a continuation, and so do partly retired keys](proof-of-a-continuation.md)
+- 2027-01-10 [Sheets: one signature for a validator's unlogged vouches](sheets.md)
 - 2027-01-10 [A staged program takes over at a handover](staged-programs.md)
 - 2027-01-10 [A flood delays a hold, and no longer hides a witness](strangers-wait-in-turn.md)
 - 2027-01-10 [The journal holds each batch's verdicts](verdicts-in-the-journal.md)
@@ -620,6 +629,7 @@
 ### Reviews
 
 - 2027-01-08 [Review of the courier, the record's handovers and the leavers](review-of-the-courier.md)
+- 2027-01-10 [A second hour against 0.7.0: sheets, early reports, windows and short terms](a-second-hour-against-0.7.0.md)
 - 2027-01-10 [An hour against 0.7.0's history, data and edges](an-hour-against-0.7.0.md)
 
 ### Replaced since

@@ -213,3 +213,8 @@ Undisputed blocks, 196 traced: waits of 8.33 / 43.73 s, limits of 0.69 / 1.15 s.
 
 **Nearly all of the wait is at the door, while the mean lane is 48% busy.** A block cost 61 runs against the storm's 48, and a height took 660 ms. The network delivered about 160 verdicts a second, and did so for 20 s after the heal too,
 since the returned validators were still catching up. The simulator had expected about 15 s, so the answer to the second question is no as well.
+
+## After the second set of changes
+
+**The question.** Each wait above has had a change since: more places at the door, no stand-in for an answer that is on its way, offers to the next leader, a second batch before the first is notarized, earlier crews and quicker catching up.
+The simulator missed both results above by a factor of two to three, so only the same two runs can say what is left. One host also records a profile, since a height's CPU at this size has only been modelled.
