@@ -2,7 +2,7 @@
 
 Date: 2027-01-10 · Kind: decision · Crate: protocol · Status: stands
 
-This entry fixes a format and a plan. No part of the format is in the product yet.
+This entry fixes a format and a plan. [Parents and heads](parents-and-heads.md) tells where the first part was built otherwise.
 
 ## The problem
 

@@ -56,6 +56,16 @@ The median rises by 2.4 to 2.7%, where a tenth was allowed. We had feared more, 
 each. The p99 rises by 0.03 to 0.31 s, and so passes the goal of 2.5 s in two runs of three. An undisputed child of a disputed block waits for that dispute, and nothing can take that away.
 On seed 61, 169 good blocks were orphans of the eight bad ones.
 
+On 13 real processes with a pause, a wiped node and a handover (`checker/scenarios/linked.toml`), both audits held. Before the pause, no block
+waited over 0.4 s longer to be logged than the quickest did. The host was overloaded, so that run's other times say nothing. 152 seeds of the fault simulation passed with links: 64 from 0, 24 each from 5,000,000,
+20,000,000 and 40,000,000, and 16 from 30,000,000.
+
+## A bug that the change of type made
+
+The upgrade from protocol 6 re-reads each part of the ledger whose encoding is unchanged, by its bytes, so the compiler checks nothing there. We converted the open
+blocks, and missed that a validator's arrears hold a block too. A ledger with arrears then stopped its node at the upgrade. The ledger's own tests and the seeds passed. Two of
+the stored networks in `tests/cli/released` caught it, which we had run only after the change had gone in.
+
 ## What it costs
 
 - A liar's false objection now holds up a whole shard for its dispute, about 1.5 s, and a rejection that P3 forces takes the block's descendants with it.
