@@ -218,3 +218,27 @@ since the returned validators were still catching up. The simulator had expected
 
 **The question.** Each wait above has had a change since: more places at the door, no stand-in for an answer that is on its way, offers to the next leader, a second batch before the first is notarized, earlier crews and quicker catching up.
 The simulator missed both results above by a factor of two to three, so only the same two runs can say what is left. One host also records a profile, since a height's CPU at this size has only been modelled.
+
+One run of each at `8fa6c1a0`, on the same number of machines and the same seeds. P1 to P7 held, and every bad block was punished. **The second set gained nothing here.**
+
+| Disputed / undisputed, s | `8d0c64c8` | `8fa6c1a0` |
+|---|---|---|
+| `world-storm`, p99 | 7.7 / 6.7 | 7.6 / 6.4 |
+| `world-storm`, median | 5.0 / 3.9 | 5.7 / 4.0 |
+| `world-outage`, p99 | 44.1 / 43.1 | 42.9 / 40.7 |
+| `world-outage`, median | 8.9 / 8.3 | 12.6 / 11.8 |
+| A height in the storm and in the outage, ms | 470, 660 | 530, 780 |
+| Runs for a block in each | 48, 61 | 45, 55 |
+| The median host and the busiest in the storm, % busy | 55, 88 | 55, 98 |
+
+The slowest wait for the log fell from 4.2 to 2.6 s, and stand-ins were asked sooner. But heights grew by as much: the pause fell by 53 ms, while the vote rose by 35 and the quorum by 99.
+Before the first dispute the waits were 2.7 s at the median and 3.8 s at p99. The profile of one host has these shares of its four cores, in percent:
+
+| Idle | Lanes | Signatures of batches | Applying batches | Planning | The rest of the nodes, the tunnels and the profiler |
+|---|---|---|---|---|---|
+| 35 | 15 | 11 | 8 | 7 | 24 |
+
+A node's loop runs for 142 ms a second, and waits for a core for another 161. Eight or nine validators on four cores all check the same batch at once, and a quorum waits for two-thirds of them.
+
+**The next question** is how much of this is our hosts'. Real validators share no cores. So we run the final code on as many machines with eight cores each, which is about one core for each validator and the most that a machine of this pool has.
+If the waits stay, the product is at fault, and if they fall, the earlier tables overstate them.
