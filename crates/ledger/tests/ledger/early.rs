@@ -110,3 +110,18 @@ fn a_censor_cannot_log_an_early_approval_in_place_of_its_authors_vote() {
         net.ledger.is_left_out(&read(by, block, valid(400)), &[guarded(by, block, valid(400))])
     );
 }
+
+/// An honest lane signs twice: early as measured, and then corrected into the band.
+#[test]
+fn a_censor_cannot_log_a_refused_early_report_in_place_of_the_one_that_counts() {
+    let mut net = Net::new(30, 3, 5);
+    let (block, ..) = net.objected();
+    let by = net.order(block)[29];
+    let (early, corrected) = (guarded(by, block, valid(900)), guarded(by, block, valid(565)));
+    net.log_one(early);
+    net.read_until_band(block, valid(400));
+    assert_eq!(net.ledger.admissibility(&early), Refusal::OutsideBand.into());
+    assert_eq!(net.ledger.admissibility(&corrected), Admissibility::Admissible);
+    assert!(net.ledger.is_left_out(&corrected, &[early]));
+    assert!(net.ledger.is_left_out(&read(by, block, valid(900)), &[early]));
+}
