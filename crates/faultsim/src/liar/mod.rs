@@ -14,6 +14,7 @@ use lattice_node::{Message, Tap};
 use lattice_ordering as ordering;
 use lattice_protocol::{Entry, Finding, Seats, Sheet, Signed, ValidatorId, VoteKind};
 use rand::{RngExt, seq::IndexedRandom};
+use relaying::DAMAGE_CHANCE;
 use spoiling::Spoiler;
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
@@ -68,6 +69,9 @@ pub enum Trick {
     Sift,
     /// Passes others' proposals and their pieces on to only some, and at times damaged.
     Misrelay,
+    /// Damages all of those. It is not drawn at random.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a written plan plays it"))]
+    Deface,
     /// Signs pieces that do not fit together.
     Miscode,
     /// Keeps its notarizations to itself, and shows one late in a hold, so that the draft is dropped.
@@ -199,7 +203,8 @@ impl Liar {
                     Certified(_) | Proposal { .. } | Piece(_) | Answer { .. } | Ticket(_),
                 ),
             ) => return vec![(self.some_of(to), message)],
-            (Trick::Misrelay, message) => return self.misrelay(to, message),
+            (Trick::Misrelay, message) => return self.misrelay(to, message, DAMAGE_CHANCE),
+            (Trick::Deface, message) => return self.misrelay(to, message, 1.0),
             (Trick::Miscode, message) => self.miscode(message),
             (Trick::Spoil, message) => return self.spoil(to, message),
             (Trick::Hoard, message) => return self.hoard(to, message),

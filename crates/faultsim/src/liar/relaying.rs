@@ -7,10 +7,15 @@ use lattice_protocol::ValidatorId;
 use rand::RngExt;
 
 /// Whoever gets a damaged copy shuns its sender, which can then withhold nothing more from it.
-const DAMAGE_CHANCE: f64 = 0.02;
+pub(super) const DAMAGE_CHANCE: f64 = 0.02;
 
 impl Liar {
-    pub(super) fn misrelay(&mut self, to: Vec<ValidatorId>, mut message: Message) -> Sends {
+    pub(super) fn misrelay(
+        &mut self,
+        to: Vec<ValidatorId>,
+        mut message: Message,
+        damage_chance: f64,
+    ) -> Sends {
         let (leader, bytes) = match &mut message {
             Message::Ordering(ordering::Message::Proposal { proposal, .. }) => {
                 (proposal.leader(), &mut proposal.batch.body)
@@ -23,7 +28,7 @@ impl Liar {
         if leader == self.signer.me {
             return vec![(to, message)];
         }
-        if self.rng.random_bool(DAMAGE_CHANCE) {
+        if self.rng.random_bool(damage_chance) {
             *bytes = bytes.iter().map(|byte| !byte).collect();
         }
         vec![(self.some_of(to), message)]
@@ -79,9 +84,18 @@ mod tests {
     }
 
     #[test]
-    fn relays_that_drop_and_damage_proposals_are_shunned_and_stop_nothing() {
+    fn relays_that_drop_and_damage_proposals_stop_nothing() {
         for faults in thin_lines_and_loss() {
             let summary = busy_network_with_a_lying_third(&[Trick::Misrelay], faults);
+            assert!(summary.longest_standstill_ms < 10_000, "{summary:?}");
+        }
+    }
+
+    /// Above, only two or three damaged copies reach an honest node in a run, and at times none.
+    #[test]
+    fn relays_that_damage_proposals_are_shunned() {
+        for faults in thin_lines_and_loss() {
+            let summary = busy_network_with_a_lying_third(&[Trick::Deface], faults);
             assert!(
                 summary.liars_shunned > 0 && summary.longest_standstill_ms < 10_000,
                 "{summary:?}"
