@@ -25,7 +25,9 @@ fn is_held(ledger: &Ledger, shard: u16) -> bool {
 /// Whether the shard's own blocks are why it has no room.
 pub fn is_own_fault(ledger: &Ledger, shard: u16) -> bool {
     let waiting = ledger.open_blocks_of(shard).filter(|open| open.waits_for_data());
-    waiting.count() >= OWN_PLACES || (shard < ledger.rules().shards && is_held(ledger, shard))
+    ledger.is_chain_held_up(shard)
+        || waiting.count() >= OWN_PLACES
+        || (shard < ledger.rules().shards && is_held(ledger, shard))
 }
 
 /// Names the block that has waited for its data for longest, once that is long.

@@ -132,6 +132,11 @@ impl Ledger {
         self.blocks.lacks_parent(block)
     }
 
+    /// H3: whether so many of its blocks wait that the shard takes no more.
+    pub fn is_chain_held_up(&self, shard: u16) -> bool {
+        !self.blocks.has_room_to_wait(shard)
+    }
+
     /// By shard and slot.
     pub fn waiting_blocks(&self) -> impl Iterator<Item = &WaitingBlock> {
         self.blocks.chains.values().flat_map(|chain| chain.waiting.values())

@@ -40,6 +40,11 @@ pub async fn submit_block(
 ) -> Result<Receipt, ErrorBody> {
     let attempt = async |deadline| {
         let receipt = take_block(&api, block, deadline).await?;
+        // A client sends it again as soon as it has this answer.
+        if receipt.waits_for == Some(WaitsFor::Parent) {
+            let has_parent = |it: &History| !it.ledger().lacks_parent(&block.message);
+            _ = timeout_at(deadline, shown(&api, has_parent)).await;
+        }
         once_sure_of_a_verdict(&api, receipt, deadline).await
     };
     let answer = confirmed(&api, attempt).await;
@@ -102,7 +107,8 @@ async fn take_block(api: &Api, signed: Signed<Manifest>, deadline: Instant) -> A
     receipt(block, admissibility)
 }
 
-/// B9, H6: a block may lapse until it has a dispute, or it and its ancestors have classes. And a 200 would promise its verdict.
+/// B9, H6: a block may lapse until it has a dispute, or it and its ancestors have classes. A 200
+/// would promise its verdict.
 async fn once_sure_of_a_verdict(api: &Api, receipt: Receipt, deadline: Instant) -> Answer {
     let block @ BlockRef { shard, slot, .. } = receipt.block;
     if receipt.status == Outcome::Pending {
@@ -137,12 +143,13 @@ async fn take_report(api: &Api, signed: Signed<Report>, deadline: Instant) -> An
         admissibility = settle(api, history, entry, deadline).await?;
         // The block closed while this report waited, and a copy of it may have counted first.
         if admissibility == Some(Admissibility::Late) {
-            let history = History::of(&api.node);
-            // Only its verdict will show whether this report has counted.
-            if history.ledger().waiting_block(report.block.shard, report.block.slot).is_some() {
+            // If it waits for its parent, only its verdict will show whether this report has counted.
+            let BlockRef { shard, slot, .. } = report.block;
+            let has_ended = |it: &History| it.ledger().waiting_block(shard, slot).is_none();
+            if timeout_at(deadline, shown(api, has_ended)).await.is_err() {
                 return receipt(report.block, None);
             }
-            let verdict = history.find(report.block.shard, report.block.slot)?;
+            let verdict = History::of(&api.node).find(shard, slot)?;
             admissibility = Some(admissibility_in_closed_slot(verdict.as_ref(), &report));
         }
     }

@@ -9,8 +9,8 @@ use lattice_ledger::Ledger;
 use lattice_link::{Socket, UdpSocket};
 use lattice_node::{Handle, Setup};
 use lattice_protocol::{
-    Block, BlockRef, Committee, Finding, Genesis, HexBytes, Reading, Report, Rules, Secret, Signed,
-    ValidatorId,
+    Block, BlockRef, Committee, Finding, Genesis, HexBytes, Parent, Reading, Report, Rules, Secret,
+    Signed, ValidatorId,
 };
 use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, Space};
 use std::{
@@ -231,6 +231,10 @@ impl Member {
 impl Network {
     /// Starts only the first `running` validators, and does not wait for them.
     pub async fn partly(running: ValidatorId) -> Self {
+        Self::with_head(running, None).await
+    }
+
+    async fn with_head(running: ValidatorId, head: Option<Parent>) -> Self {
         let reserved = [(); 4].map(|()| std::net::UdpSocket::bind(ANY_PORT).unwrap());
         let addresses = reserved.each_ref().map(|socket| socket.local_addr().unwrap());
         let rules = Rules {
@@ -244,6 +248,7 @@ impl Network {
         };
         let mut genesis = Genesis::for_test(SEED, rules, |v| addresses[usize::from(v)].to_string());
         genesis.name = "<b>north & south</b>".into();
+        genesis.heads.extend(head.map(|head| (0, head)));
         let committee = Arc::new(Committee::new(genesis).unwrap());
         let mut members = Vec::new();
         for (me, reservation) in (0..running).zip(reserved) {
@@ -269,7 +274,12 @@ impl Network {
     }
 
     pub async fn ready() -> Self {
-        let network = Self::partly(VALIDATORS).await;
+        Self::ready_with(None).await
+    }
+
+    /// `head` is that of shard 0.
+    pub async fn ready_with(head: Option<Parent>) -> Self {
+        let network = Self::with_head(VALIDATORS, head).await;
         for Member { client, .. } in &network.members {
             eventually(async || {
                 (client.health().await.unwrap() == Health::Ready { conflict: None }).then_some(())

@@ -50,7 +50,9 @@ pub fn page(api: &Api, digits: &str, before: Option<u64>) -> Response {
 fn search(api: &Api, digits: &str, before: u64) -> Result<Outcome, ErrorBody> {
     let (history, deadline) = (api.history()?, Instant::now() + SEARCH_TIME);
     let fits = |block: &BlockRef| block.digest.to_string().starts_with(digits);
-    if let Some(block) = history.ledger().open_blocks().map(|open| open.reference).find(fits) {
+    let ledger = history.ledger();
+    let open = ledger.open_blocks().chain(ledger.waiting_disputes()).map(|open| open.reference);
+    if let Some(block) = open.chain(ledger.waiting_blocks().map(|it| it.reference)).find(fits) {
         return Ok(Outcome::Found(block));
     }
     let mut left = before.min(history.verdict_count());

@@ -3,6 +3,7 @@
 mod bad_producers;
 mod bare_quorum;
 mod capacity;
+mod chains;
 mod door;
 mod drawn_rules;
 mod false_readings;

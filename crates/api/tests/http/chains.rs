@@ -1,0 +1,50 @@
+//! What clients are told of a block that waits for its parent.
+
+use crate::network::{Network, SEED, eventually, reading};
+use lattice_api::wire::{Outcome, WaitsFor};
+use lattice_protocol::{Decision, Finding, Manifest, Parent, Secret};
+
+#[tokio::test]
+async fn a_child_waits_visibly_and_is_promised_a_verdict_only_with_its_parent() {
+    let head = Parent { slot: 0, digest: <_>::default(), result: <_>::default() };
+    let network = Network::ready_with(Some(head)).await;
+    let following = |parent: Parent| {
+        let block = network.block(0, parent.slot + 1, 1).message;
+        let block = Manifest { parent: Some(parent), ..block.into() };
+        Secret::test_producer(SEED, 0).sign(network.committee.id(), block)
+    };
+    let (client, valid) = (network.client(0), reading(Finding::Valid, 300));
+    let approve = async |block| {
+        let [backer, checker] = network.back(block, 300).await;
+        let report = network.report(checker, block, valid);
+        _ = client.submit_report(&report).await.unwrap();
+        network.report(backer, block, valid)
+    };
+    let parent = following(head);
+    let child = following(parent.message.as_parent());
+    let sent = tokio::join!(network.client(1).submit_block(&child), client.submit_block(&parent));
+    assert_eq!([sent.0.unwrap().status, sent.1.unwrap().status], [Outcome::Pending; 2]);
+
+    let counted = approve(child.message.reference()).await;
+    let progress =
+        eventually(async || client.progress(0, 2).await.ok().filter(|it| it.waits_for.is_some()))
+            .await;
+    assert_eq!(progress.waits_for, Some(WaitsFor::Parent));
+    assert!(progress.summary.ends_with("is in slot 1."), "{}", progress.summary);
+    let listed = client.open_blocks().await.unwrap().blocks;
+    assert!(
+        listed.iter().map(|it| (it.slot, it.waits_for)).eq([(1, None), (2, progress.waits_for)])
+    );
+    let (again, report) = tokio::join!(client.submit_block(&child), client.submit_report(&counted));
+    let (again, report) = (again.unwrap(), report.unwrap());
+    assert_eq!((again.status, again.waits_for), (Outcome::Pending, Some(WaitsFor::Parent)));
+    assert_eq!(report.status, Outcome::Pending);
+
+    approve(parent.message.reference()).await;
+    let verdict = network.verdict(0, child.message.reference()).await.verdict;
+    assert_eq!((verdict.sequence, verdict.decision), (1, Decision::Accept));
+    assert_eq!(client.submit_block(&child).await.unwrap().status, Outcome::Repeat);
+    assert_eq!(client.submit_report(&counted).await.unwrap().status, Outcome::Repeat);
+    let (_, shard) = network.ask("GET", "/v1/shards/0", "").await;
+    assert!(shard.contains(&serde_json::to_string(&child.message.as_parent()).unwrap()), "{shard}");
+}
