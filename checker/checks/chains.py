@@ -1,6 +1,7 @@
 """A linked shard's accepted blocks are one chain, and no orphan could have been next in it."""
 
 from collections.abc import Iterator
+from itertools import pairwise
 
 from checker import formats
 from checker.checks.findings import Findings
@@ -34,24 +35,30 @@ def check(history: History, findings: Findings) -> None:
     heads, changes = formats.first_heads(history.genesis), list(new_heads(history))
     reset = {shard for _, shard, _ in changes}
     accepted = {formats.as_parent(it): it for it in verdicts if it["decision"] == "accept"}
-    for count, verdict in enumerate(verdicts):
-        if verdict["sequence"] != count and verdict["shard"] in reset | heads.keys():
-            continue  # A verdict that was not seen may have moved its head.
-        while changes and changes[0][0] <= count:
-            _, shard, heads[shard] = changes.pop(0)
-        parent, head = formats.parent_of(verdict), heads.get(verdict["shard"], b"")
+    unknown: set[int] = set()  # A verdict that was not seen may have moved these shards' heads.
+    for last, verdict in pairwise([{"sequence": -1}, *verdicts]):
+        sequence, shard = verdict["sequence"], verdict["shard"]
+        while changes and changes[0][0] <= sequence:
+            _, changed, head = changes.pop(0)
+            heads[changed] = head
+            unknown.discard(changed)
+        if sequence != last["sequence"] + 1:
+            unknown = {linked for linked, head in heads.items() if head}
+        parent = formats.parent_of(verdict)
+        is_next = parent == heads.get(shard, b"")
         if formats.is_orphan(verdict):
-            becomes_head = accepted.get(parent, verdict)["sequence"] > count
-            is_wrong = parent == head or (becomes_head and verdict["shard"] not in reset)
+            becomes_head = accepted.get(parent, verdict)["sequence"] > sequence
+            is_wrong = (is_next and shard not in unknown) or (becomes_head and shard not in reset)
             _expect(findings, not is_wrong, verdict, "is an orphan, though it could be next")
-            is_bare = verdict["decision"] == "reject" and not (
-                verdict["alarm"] or verdict.get("reason")
-            )
+            cause = verdict["alarm"] or verdict.get("reason")
+            is_bare = verdict["decision"] == "reject" and not cause
             _expect(findings, is_bare, verdict, "is an orphan, with another decision or cause")
         elif verdict["decision"] == "accept":
-            _expect(findings, parent == head, verdict, "is accepted, and does not name the head")
+            fits = is_next or (bool(parent) and shard in unknown)
+            _expect(findings, fits, verdict, "is accepted, and does not name the head")
             if parent:
-                heads[verdict["shard"]] = formats.as_parent(verdict)
+                heads[shard] = formats.as_parent(verdict)
+                unknown.discard(shard)
 
 
 def _expect(findings: Findings, holds: bool, verdict: Json, flaw: str) -> None:
