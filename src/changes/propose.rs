@@ -89,12 +89,16 @@ impl Args {
     /// A command may have succeeded before, or while it ran. Gives that motion, while it is listed.
     fn earlier_success(&self, network: &Network) -> Option<Vec<Shown>> {
         let stated = self.wishes.stated(&network.pending.coming_rules).ok();
-        // Changes of stake alone are never refused for that, and may well be meant a second time.
-        let stated = stated.filter(|it| it.iter().any(|change| change.stake().is_none()));
+        // Changes of stakes and heads alone are never refused for that, and may well be meant a second time.
+        let may_recur = |change: &Change| change.stake().is_some() || change.new_head().is_some();
+        let stated = stated.filter(|it| !it.iter().all(may_recur));
         let changes = stated.filter(|it| network.has_made(it))?;
         tell!("Nothing is proposed, since these changes have passed already.");
         if changes.iter().any(|change| change.stake().is_some()) {
             tell!("To change a stake a second time, propose that alone.");
+        }
+        if changes.iter().any(|change| change.new_head().is_some()) {
+            tell!("To go back to that head, propose it alone.");
         }
         let passed = network.pending.motions.iter().filter(|it| it.has_passed());
         let motion = passed.map(|it| &it.motion).rfind(|it| it.changes.starts_with(&changes));

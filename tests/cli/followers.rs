@@ -314,13 +314,15 @@ async fn a_motion_makes_a_shard_a_chain_whose_head_a_follower_proves() {
     };
     let state = "07".repeat(32);
     homes.folder.says(&submit(0, 1, &state), 2, "its shard has no head");
-    let mut shown =
-        homes.folder.json(&at(0, &format!("propose --key 0/v.key --head 0={state}")), 0);
-    let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
-    for by in 1..4 {
-        homes.folder.run(&at(0, &format!("approve {} --key {by}/v.key", motion.id())), 0);
-    }
-    homes.folder.run(&at(0, "pending --wait"), 0);
+    let set_head = |folder: &crate::Folder| {
+        let mut shown = folder.json(&at(0, &format!("propose --key 0/v.key --head 0={state}")), 0);
+        let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
+        for by in 1..4 {
+            folder.run(&at(0, &format!("approve {} --key {by}/v.key", motion.id())), 0);
+        }
+        folder.run(&at(0, "pending --wait"), 0);
+    };
+    set_head(&homes.folder);
     homes.folder.says(
         &at(0, "submit --key p.key --slot 1 --units 9"),
         2,
@@ -348,4 +350,8 @@ async fn a_motion_makes_a_shard_a_chain_whose_head_a_follower_proves() {
     homes.kill(1);
     homes.folder.says(&at(3, "verify 0/4"), 0, "accept");
     homes.folder.says(&at(3, "verify --heads"), 0, &format!("shard 0: {}", child.as_parent()));
+
+    // The chain goes back to where it began.
+    set_head(&homes.folder);
+    homes.folder.says(&submit(0, 5, &state), 0, "accept");
 }

@@ -304,7 +304,7 @@ impl Proved {
         self.find(shard, slot)?.ok_or_else(|| {
             ErrorCode::NotFound.because(format!(
                 "the log has no block for shard {shard}, slot {slot}; one that was sent and got no 200 \
-                 is still waiting for a leader, or for room"
+                 is still waiting for a leader, for room, or for its parent"
             ))
         })
     }

@@ -31,6 +31,8 @@ async fn a_child_waits_visibly_and_is_promised_a_verdict_only_with_its_parent() 
             .await;
     assert_eq!(progress.waits_for, Some(WaitsFor::Parent));
     assert!(progress.summary.ends_with("is in slot 1."), "{}", progress.summary);
+    let (status, page) = network.ask("GET", "/blocks/0/2", "").await;
+    assert!(status == 200 && page.contains("waiting for its parent"), "{page}");
     let listed = client.open_blocks().await.unwrap().blocks;
     assert!(
         listed.iter().map(|it| (it.slot, it.waits_for)).eq([(1, None), (2, progress.waits_for)])
