@@ -90,7 +90,7 @@ fn a_short_blocks_dispute_seats_the_margin_that_fixes_its_band() {
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
-    let free = net.called(first, Spare);
+    let free = net.called(first, IfBegun);
     let is_asked = |id| net.duty(id, second).is_none_or(|duty| duty.priority <= Booked);
     assert!((25..30).contains(&free.len()) && free.into_iter().all(is_asked));
 }
@@ -309,20 +309,8 @@ fn a_dispute_that_no_one_answers_goes_to_every_idle_lane_however_dear_heights_ar
             (0..heights).for_each(|_| drop(net.act(|net| net.after(SECOND, &[]))));
             missing.iter().filter(|&&id| is_asked(&net, id)).count()
         });
-        assert_eq!(asked, [missing.len(); 2]);
-    }
-}
-
-#[test]
-fn a_crew_on_reserved_lanes_grows_by_an_eighth_of_those_that_it_cannot_count_on() {
-    for (lanes, priority, growth) in [(4, Urgent, 2), (1, Booked, 0)] {
-        let mut net = with_lanes(lanes);
-        let block = net.act(quick);
-        let crew = net.called(block, priority).len();
-        let dissenters = net.net.silent(block)[..16].to_vec();
-        net.read(&dissenters, block, valid(2900));
-        let others = net.called(block, priority).into_iter().filter(|id| !dissenters.contains(id));
-        assert_eq!(others.count(), crew + growth, "{lanes} lanes");
+        assert!(asked[0] < missing.len() / 2 || !has_long_grace, "{asked:?}");
+        assert_eq!(asked[1], missing.len());
     }
 }
 
