@@ -87,6 +87,19 @@ fn a_short_blocks_dispute_seats_the_margin_that_fixes_its_band() {
 }
 
 #[test]
+fn a_block_with_staked_backers_and_votes_against_it_gets_its_class_first_but_not_in_a_storm() {
+    for (disputes, is_urgent) in [(0, true), (8, false)] {
+        let mut net = net();
+        (0..disputes).for_each(|_| _ = disputed(&mut net));
+        let (block, _) = net.act(Net::backed);
+        net.log(net.net.silent(block)[..2].iter().map(|&by| pass(by, block)));
+        net.log(net.net.silent(block)[..4].iter().map(|&by| pass(by, block)));
+        let urgent = net.called(block, Urgent).len();
+        assert_eq!(urgent > 50, is_urgent, "{urgent}");
+    }
+}
+
+#[test]
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
