@@ -56,9 +56,24 @@ The median rises by 2.4 to 2.7%, where a tenth was allowed. We had feared more, 
 each. The p99 rises by 0.03 to 0.31 s, and so passes the goal of 2.5 s in two runs of three. An undisputed child of a disputed block waits for that dispute, and nothing can take that away.
 On seed 61, 169 good blocks were orphans of the eight bad ones.
 
+Blocks without parents pay for a larger `Entry` and a few look-ups. The planner's example `height 1023 250` was run before and after each of the two commits, in turns, on a busy
+host. Each cell has three runs, in ms for a height of 62 verdicts. The signatures' step did not change, and shows the noise.
+
+| Build | A leader chooses | The ledger | The plan | Signatures |
+|---|---|---|---|---|
+| Before `Manifest` | 2.33, 2.35, 2.31 | 5.31, 5.16, 5.26 | 3.89, 3.86, 3.89 | 9.66, 9.13, 9.64 |
+| With it | 2.55, 2.46, 2.27 | 5.46, 5.40, 4.91 | 3.97, 3.96, 3.70 | 9.98, 9.64, 8.85 |
+| Before heads | 2.45, 2.46, 1.99 | 5.18, 5.30, 4.29 | 3.92, 3.85, 3.34 | 9.70, 9.93, 7.69 |
+| With them | 2.58, 2.36, 1.94 | 5.47, 5.29, 4.09 | 4.13, 4.06, 3.02 | 9.83, 9.49, 7.49 |
+
+Against the signatures' step, each commit moves a step by 4% or less on average, which these runs cannot tell from nothing. That would be about 0.2 ms in a height of 250.
+
 On 13 real processes with a pause, a wiped node and a handover (`checker/scenarios/linked.toml`), both audits held. Before the pause, no block
 waited over 0.4 s longer to be logged than the quickest did. The host was overloaded, so that run's other times say nothing. 152 seeds of the fault simulation passed with links: 64 from 0, 24 each from 5,000,000,
 20,000,000 and 40,000,000, and 16 from 30,000,000.
+
+A tester (a model that wrote none of the code) replayed H1 and H5 on 2,162 verdicts under 79 faults, and found none wrong. It did find that `propose` would not
+set a head that an earlier motion had set, since it took that motion for its own success. Blocks move a head without any motion, so such a proposal is now always made.
 
 ## A bug that the change of type made
 
