@@ -16,10 +16,9 @@ mod keepers;
 mod study;
 
 pub use candidate::Candidate;
-pub use keepers::{Keepers, Reminder, stays_after};
+pub use keepers::{Keepers, Reminder, Stored, stays_after};
 
 use crate::{Fetch, Fetched, courier::Courier};
-use keepers::Stored;
 use lattice_ledger::{Ledger, OpenMotion};
 use lattice_link::{MESSAGES_VERSION, Socket};
 use lattice_ordering::CertifiedBallot;

@@ -5,9 +5,9 @@ use crate::{
     Item, Message, NodeError,
     catch_up::Uploads,
     chain::State,
-    reception::{Answer, Keepers, Note, Reminder, Request, stays_after},
+    reception::{Answer, Keepers, Note, Reminder, Request, Stored, stays_after},
 };
-use lattice_protocol::{Digest, ValidatorId};
+use lattice_protocol::{Digest, Signed, ValidatorId};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -40,9 +40,14 @@ impl Node {
 
     pub(super) fn tend_election(&mut self, now: Instant) -> Result<(), NodeError> {
         self.electing.uploads.prune(now);
-        if let Some(last) = self.awaiting_the_elected().filter(|it| stays_after(it, self.seat.me))
-            && self.electing.reminder.take_due(last.digest, now)
-        {
+        let awaited = self.awaiting_the_elected();
+        let is_due = |last: &Arc<State>| self.electing.reminder.take_due(last.digest, now);
+        let Some(last) = awaited.filter(is_due) else { return Ok(()) };
+        let voters = self.seat.committee.seats();
+        if let Some((to, words)) = self.electing.keepers.next_relay(&last, (self.seat.me, voters)) {
+            self.network.send(vec![to], Message::Relayed(words));
+        }
+        if stays_after(&last, self.seat.me) {
             if self.storage.has_unsynced() {
                 self.storage.sync()?;
             }
@@ -59,13 +64,17 @@ impl Node {
 
     /// It need not be ready. After a restart, it becomes so only by a finalization that may wait for them.
     pub(super) fn on_candidates_note(&mut self, note: Note, now: Instant) {
-        match (note, self.awaiting_the_elected()) {
-            (Note::Request(request), _) => self.answer_candidate(request, now),
-            (Note::Stored(stored), Some(last)) => {
-                self.electing.keepers.note_newcomer(&stored, &last, self.seat.committee.id());
-                self.may_advance |= self.may_finalize();
-            }
+        match note {
+            Note::Request(request) => self.answer_candidate(request, now),
+            Note::Stored(stored) => self.on_newcomers_words(vec![stored]),
             _ => {}
+        }
+    }
+
+    pub(super) fn on_newcomers_words(&mut self, words: Vec<Signed<Stored>>) {
+        if let Some(last) = self.awaiting_the_elected() {
+            self.electing.keepers.note_newcomers(words, &last, self.seat.committee.id());
+            self.may_advance |= self.may_finalize();
         }
     }
 

@@ -5,15 +5,18 @@
 
 use crate::{chain::State, timers::REPEATS_APART};
 use lattice_protocol::{
-    Change, Digest, HexBytes, Signed, Signers, Statement, ValidatorId, is_signed_by,
+    Change, Digest, HexBytes, Seats, Signed, Signers, Statement, ValidatorId, is_signed_by,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 
+/// About 8 kB of them.
+const RELAYED_AT_ONCE: usize = 64;
+
 /// A newcomer's word that a power cut would leave it this batch, and the ledger after it. One who
 /// stays says so over the link.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stored {
     pub key: HexBytes<32>,
     pub batch: Digest,
@@ -31,7 +34,8 @@ impl Statement for Stored {
 #[derive(Default)]
 pub struct Keepers {
     seated: BTreeMap<ValidatorId, Digest>,
-    newcomers: BTreeMap<ValidatorId, Digest>,
+    newcomers: BTreeMap<ValidatorId, Signed<Stored>>,
+    relays: usize,
 }
 
 fn seats_given_after(last: &State) -> Signers {
@@ -48,22 +52,44 @@ impl Keepers {
         self.seated.insert(seat, batch);
     }
 
-    pub fn note_newcomer(&mut self, stored: &Signed<Stored>, last: &State, network: &Digest) {
-        let Stored { key, batch } = stored.message;
-        if batch == last.digest
-            && let Some((seat, _)) = last.ledger.elected(&key)
-            && self.newcomers.get(&seat) != Some(&batch)
-            && is_signed_by(&key, network, stored)
-        {
-            self.newcomers.insert(seat, batch);
+    pub fn note_newcomers(&mut self, words: Vec<Signed<Stored>>, last: &State, network: &Digest) {
+        for stored in words.into_iter().take(RELAYED_AT_ONCE) {
+            let Stored { key, batch } = stored.message;
+            if batch == last.digest
+                && let Some((seat, _)) = last.ledger.elected(&key)
+                && self.word_of_newcomer(seat) != Some(batch)
+            {
+                if !is_signed_by(&key, network, &stored) {
+                    return;
+                }
+                self.newcomers.insert(seat, stored);
+            }
         }
+    }
+
+    fn word_of_newcomer(&self, seat: ValidatorId) -> Option<Digest> {
+        self.newcomers.get(&seat).map(|it| it.message.batch)
+    }
+
+    /// The next few of the newcomers' words, and the voter to pass them to. Both go round.
+    pub fn next_relay(
+        &mut self,
+        last: &State,
+        (me, voters): (ValidatorId, &Seats),
+    ) -> Option<(ValidatorId, Vec<Signed<Stored>>)> {
+        let words = self.newcomers.values().filter(|it| it.message.batch == last.digest);
+        let count = words.clone().count();
+        let first = (self.relays * RELAYED_AT_ONCE).checked_rem(count)?;
+        self.relays += 1;
+        let words = words.cycle().skip(first).take(count.min(RELAYED_AT_ONCE));
+        Some((voters.at_rank(usize::from(me) + self.relays), words.cloned().collect()))
     }
 
     pub fn are_a_quorum(&self, last: &State) -> bool {
         let (elected, given) = (last.ledger.seats(), seats_given_after(last));
-        let has_stored = |&seat: &ValidatorId| {
-            let words = if given.contains(seat) { &self.newcomers } else { &self.seated };
-            words.get(&seat) == Some(&last.digest)
+        let has_stored = |&seat: &ValidatorId| match given.contains(seat) {
+            true => self.word_of_newcomer(seat) == Some(last.digest),
+            false => self.seated.get(&seat) == Some(&last.digest),
         };
         elected.ids().filter(has_stored).count() >= elected.quorum()
     }

@@ -4,6 +4,7 @@ use super::{COMMITTEE, block, body, empty_chain, grow};
 use crate::{
     Fetch, Fetched, Item, Message, Piece,
     body::{Body, MAX_BODY_BYTES},
+    reception::Stored,
     record::Record,
 };
 use lattice_ledger::{max_signatures, max_vouches};
@@ -137,6 +138,9 @@ pub fn one_of_each_message() -> Vec<Message> {
         Message::Unlogged(vec![block(0, 1, 1)]),
         Message::LeftOut(block(0, 1, 1)),
         Message::Stored(digest),
+        Message::Relayed(vec![
+            Secret::test_newcomer(0, 0).sign(&digest, Stored { key: digest, batch: digest }),
+        ]),
         Message::Sheet(BriefSheet::of(&sheet(0, 1..3), 1, |block| block.slot == 1)),
         Message::Fetch(fetch(Item::Snapshot { digest })),
         Message::Fetched(Fetched {

@@ -38,6 +38,7 @@ struct Wired {
     unread: Arc<Mutex<usize>>,
     /// With room for one seat that is added.
     addresses: Vec<String>,
+    unreached: Vec<SocketAddr>,
 }
 
 pub fn first_address(seat: ValidatorId) -> String {
@@ -61,7 +62,8 @@ impl Socket for Wired {
     }
 
     fn reply(&mut self, to: SocketAddr, datagrams: &[u8]) {
-        let Some(wire) = self.wires.lock().unwrap().get(&to).cloned() else { return };
+        let wire = self.wires.lock().unwrap().get(&to).cloned();
+        let Some(wire) = wire.filter(|_| !self.unreached.contains(&to)) else { return };
         let (datagrams, own, delay) = (datagrams.to_vec(), self.own, self.delay);
         let deliver =
             move || datagrams.chunks(DATAGRAM_BYTES).for_each(|it| _ = wire.send((it.into(), own)));
@@ -139,6 +141,8 @@ pub struct Cluster {
     pub letters_to: Arc<Mutex<[usize; 4]>>,
     /// Of each datagram from a node that starts from now on.
     pub delay: Duration,
+    /// The addresses at which none of its datagrams arrives.
+    pub unreached: Vec<String>,
     /// How many of its lane's outputs can wait for such a node.
     pub lane_room: usize,
     wires: Wires,
@@ -166,9 +170,9 @@ impl Cluster {
         Secret::share_work_on_this_thread();
         let machines = (0..rules.validators).map(|_| Machine::default()).collect();
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
-        let (wires, letters_to, delay) = <_>::default();
+        let (wires, letters_to, delay, unreached, starts, slot) = <_>::default();
         let (committee, lane_room) = (committee.into(), 256);
-        Self { committee, machines, letters_to, delay, lane_room, wires, starts: 0, slot: 0 }
+        Self { committee, machines, letters_to, delay, unreached, lane_room, wires, starts, slot }
     }
 
     pub fn plug_in(&self, node: usize) -> impl Socket + use<> {
@@ -184,6 +188,7 @@ impl Cluster {
             incoming,
             unread: self.machines[node].unread.clone(),
             addresses,
+            unreached: self.unreached.iter().map(|it| resolved(it)).collect(),
         }
     }
 

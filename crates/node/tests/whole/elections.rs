@@ -202,3 +202,13 @@ async fn known_issue_k7_the_elected_go_on_though_no_leaver_has_told_them() {
     pass(60).await;
     assert!(network.has_seated_one(), "the elected wait for a leaver");
 }
+
+/// Fault seeds 45700069 and 45700082 stood still for good.
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_no_newcomer_reaches_still_helps_to_end_the_era() {
+    let mut network = Electorate::of(4).await;
+    network.cluster.kill(3);
+    network.cluster.unreached = vec![first_address(2)];
+    network.elect(0..4).await;
+    network.until(Electorate::has_seated_one).await;
+}
