@@ -38,3 +38,6 @@ learns to give it blindly. The anchor's own folder is exempt, since `genesis --c
 **A start undid that.** The tester then started the damaged node once. It replayed what its journal still had, and wrote that older finalization over `last-final`. Five verdicts again went
 unasked (3 of 3 positions of the flip), or were counted as one. The note now never goes down, and the tester's eight positions all need the flag. A journal that is visibly cut short needs it too
 if there is no note at all.
+
+**A height without verdicts was not noted.** Proofs name the newest final height, whether it has verdicts or not, and the journal gets its finalization only with the next sync. On a starved host, the check `commands` killed a node in between and continued the network from its folder.
+The new file then refused a proof that this very node had served, though it kept the verdict. Such a height is now noted too, if its batch is synced already, as a voter's is. That costs one write and no sync.

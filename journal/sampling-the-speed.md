@@ -97,3 +97,18 @@ On four real nodes with the old and the new program side by side, 590 blocks eac
 On that host `misreading` cannot show the worst block, since its own truth meets the same stalls: `chain` read at least 0.70 to 0.91 in three runs before, and 0.89 to 0.95 after. The block that wipes the caches read at least 0.31 to 0.74, and then 0.78 to 0.88.
 
 A stall inside a block's own calls still counts as its time. So a reading errs long, which is one machine's vote.
+
+## The cache wipers on an idle host
+
+The figures above came from busy hosts, so we ran `misreading 150 15` on an idle virtual AMD EPYC, with release builds of 0.6.0 and of 0.7.0 in turn. Each ran three times, as three copies side by side. A cell has the range of the nine medians, and
+the least of the 135 blocks in brackets.
+
+| Block of 0.15 s | 0.6.0 reads | 0.7.0 reads | 0.6.0 costs | 0.7.0 costs |
+|---|---|---|---|---|
+| `chain` | 0.97 to 0.98 (0.96) | 0.99 to 1.00 (0.91) | 1.02 | 1.06 |
+| `memory` | 0.93 to 0.98 (0.84) | 0.99 to 1.03 (0.91) | 1.08 to 1.12 | 1.16 to 1.20 |
+| Wipes the caches, and the probe reads the same places | 0.76 to 0.88 (0.71) | 0.79 to 1.05 (0.58) | 1.03 to 1.04 | 1.09 to 1.18 |
+| The same, and the probe moves on | 0.69 to 0.83 (0.50) | 0.70 to 0.84 (0.44) | 1.13 to 1.80 | 1.28 to 1.83 |
+
+So no median is shorter than under 0.6.0, and **the worst single wiper is**, in both rows. A short block has four samples, and single readings scatter more both ways: the longest wiper read 1.98, against 1.48. We had put the earlier 0.79 down to stalls of the host, and that
+was at most a part of it. On this processor both releases read a wiper a fifth short, which the Xeon did not show. The copies share a last-level cache, and we did not run one alone, or blocks of 4 s, where a short reading would matter.

@@ -90,3 +90,18 @@ stood for good (K6). The manual only warned of it.
 
 The check does nothing in 0.7.0 itself, since no earlier release can stage. It is here so that the next release has it without anyone remembering. The story `too-early` runs it on the stand-in for that release: one node
 is started early, then all four, and last one that was down at the switch.
+
+## Among 900
+
+The story `smooth` ran once at each size on an idle virtual AMD EPYC with 32 cores, with release builds of `0e96f225` (since rebased) and 3% of the validators down.
+
+| Validators | Pause | From `exec` to serving, on one node | From there to the next final height |
+|---|---|---|---|
+| 100 | 1.32 s | 0.10 s | 0.60 s |
+| 300 | 1.79 s | 0.45 s | 0.62 s |
+| 900 | **9.61 s** | 3.51 s | 3.52 s |
+
+Among 900 that is over the story's 5 s, so it failed there. All else in it held: no node that ran through the switch was held, and no verdict was lost or wrong. Two-thirds had called `exec` within 1.2 s of the first.
+
+We think that the host's cores set this figure. 873 programs start at once on 32 cores, at a load average of 380, and the two stages then come to about 0.26 s of a core for each. That is arithmetic, and no run on 900 separate cores has
+confirmed it. Each start reads 900 keys and derives 900 link keys, so on one host the work grows with the square of the size. Handing the link keys over would save a part, and would put secrets into the handoff for the sake of a test bed.
