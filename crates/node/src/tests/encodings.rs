@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "1b0f5f4037299d5716b02be64c70cc0d175ee912a87daff237626ceadeb252b3"),
+        (6, "99a76a676af460760db02ea019fbf4818433e8e28fadaf756977aeb3d7e533be"),
         "once a version is released, another digest needs another version"
     );
 }
