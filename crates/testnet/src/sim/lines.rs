@@ -369,7 +369,7 @@ impl Network for Lines {
         let deadline_us =
             self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
         let [choose_us, plan_us] = [CHOOSING_US, PLANNING_US].map(|us| us * entries.len() as u64);
-        let times_us = (now_us + choose_us + check_us, deadline_us);
+        let times_us = (self.wires.work(leader, now_us, choose_us + check_us), deadline_us);
         let Some((notarized, seen_us)) =
             self.notarize((leader, spread), (check_us, is_ahead), times_us)
         else {
