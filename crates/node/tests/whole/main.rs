@@ -1,6 +1,5 @@
 //! Whole nodes in virtual time, in what lies outside the fault simulation's promises and sizes.
 
-mod ahead;
 mod ancestors;
 mod canvass;
 mod cluster;

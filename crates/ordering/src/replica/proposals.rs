@@ -106,19 +106,14 @@ impl Replica {
             self.blame(from, "forged a proposal");
             return false;
         }
-        proposal.complete_with(self.notarization());
         let (ballot, leader) = (*proposal.ballot(), proposal.leader());
         if let Some(parent) = &proposal.parent
             && !self.on_certified(from, parent.clone(), now)
         {
             return false;
         }
-        let (current, is_ahead) = (self.progress().view, proposal.is_ahead());
-        let is_expected = match is_ahead {
-            true => ballot.view == current + 1,
-            false => ballot.view == current || ballot.view == next_term_start(current),
-        };
-        if !is_expected {
+        let current = self.progress().view;
+        if ballot.view != current && ballot.view != next_term_start(current) {
             return false;
         }
         let Some(ticket) = self.check_proposer(from, proposal.ticket) else { return false };
@@ -138,9 +133,6 @@ impl Replica {
             let lock = self.record.lock.clone().expect("a locked view has a lock");
             self.send(vec![leader], Message::Certified(lock));
         }
-        if is_ahead {
-            self.check_notarization(now);
-        }
-        self.proposals.contains_key(&ballot.view)
+        true
     }
 }

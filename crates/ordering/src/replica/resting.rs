@@ -138,7 +138,6 @@ impl Replica {
             .is_some_and(|it| (it.leader(), it.ballot()) == (from, &certified.ballot))
             && self.rest.unchecked.as_ref().is_none_or(|(_, it, _)| it.ballot.view < view)
             && self.leader(view + 1) != Some(self.me)
-            && !self.proposals.contains_key(&(view + 1))
             && self.rests_in(view)
             && !self.leaves_batch_to_voters();
         if !may_wait {
@@ -160,7 +159,7 @@ impl Replica {
     }
 
     /// It costs nothing once a finalization has made it no news.
-    pub(super) fn check_notarization(&mut self, now: Instant) {
+    fn check_notarization(&mut self, now: Instant) {
         if let Some((from, certified, _)) = self.rest.unchecked.take() {
             self.on_certified(from, certified, now);
         }

@@ -22,7 +22,7 @@ pub struct Views(BTreeMap<u64, BTreeMap<Step, Vec<u64>>>);
 /// Means in milliseconds. The first five add up to the time of a height.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeightTimes {
-    /// From a notarization to the next view's proposal, which may have come before it.
+    /// From a notarization to the next view's proposal.
     pub pause_ms: f64,
     /// The same where views between them have failed.
     pub failed_ms: f64,

@@ -96,6 +96,6 @@ impl Network for Ideal {
         let term_us: u64 = term.steps_us.iter().sum();
         let left_us = micros(VIEW_TIMEOUT).min(self.patience.term_us().saturating_sub(term_us));
         let earliest_us = proposed_us + round_us + lag_us.min(left_us.saturating_sub(round_us));
-        Opening { proposed_us, round_us, earliest_us, ahead_us: None }
+        Opening { proposed_us, round_us, earliest_us }
     }
 }

@@ -27,7 +27,7 @@ use cores::Cores;
 use costs::{CERTIFICATE_US, CHOOSING_US, PLANNING_US, REQUEST_BYTES, SYNC_US, VOTE_BYTES};
 use lattice_link::timers::TICK;
 use lattice_ordering::{
-    Shape, TERM_VIEWS, carries_two_proposals,
+    Shape, TERM_VIEWS,
     timers::{BRISK_VIEW, POLL, PROD_EVERY, PRODDING_LASTS, SILENCE, WIDE_ROUND_TRIP},
 };
 use lattice_protocol::{Entry, Signers, ValidatorId, VoteKind};
@@ -157,12 +157,12 @@ impl Lines {
     fn notarize(
         &mut self,
         (leader, mut spread): (ValidatorId, Spread),
-        (check_us, is_ahead): (u64, bool),
+        check_us: u64,
         (now_us, deadline_us): (u64, u64),
     ) -> Option<(Certified, Vec<Option<u64>>)> {
-        let (wires, opened_us) = (&mut self.wires, is_ahead.then_some(&self.opened_us[..]));
+        let wires = &mut self.wires;
         let seen_us = |wires: &mut Wires, spread: &mut Spread| {
-            let mut seen_us = spread.check(wires, check_us, opened_us);
+            let mut seen_us = spread.check(wires, check_us);
             seen_us[usize::from(leader)] = Some(now_us);
             seen_us
         };
@@ -195,11 +195,7 @@ impl Lines {
                 sent_us = due_us;
             }
         };
-        let certified_us = opened_us.map_or(0, |opened_us| {
-            opened_us[usize::from(leader)] + wires.usual_round_trip_us(leader) / 2
-        });
-        let awaited_us = certified_us.max(now_us + grace_us)..deadline_us;
-        let notarized_us = votes.collect(wires, awaited_us, resend)?;
+        let notarized_us = votes.collect(wires, now_us + grace_us..deadline_us, resend)?;
         self.signers = votes.voters(wires, notarized_us);
         self.voters = votes.voters(wires, notarized_us + micros(TICK));
         let known_us = votes.announce(wires, (&self.survey, self.view), notarized_us);
@@ -294,14 +290,6 @@ impl Lines {
         }
     }
 
-    /// As on nodes, only within a term and on good lines.
-    fn may_propose_ahead(&self, leader: ValidatorId) -> bool {
-        let line = (self.wires.assumed_line(leader), self.wires.loss(leader));
-        self.survey.has_proposed
-            && self.opened_us[usize::from(leader)] <= self.awaited_until_us
-            && carries_two_proposals(line, self.patience.delays())
-    }
-
     /// When the usual voter entered this view.
     fn view_began_us(&self) -> u64 {
         let opened_us = self.present.iter().map(|&it| self.opened_us[usize::from(it)]);
@@ -355,24 +343,21 @@ impl Network for Lines {
         entries: &[Entry],
         all: &[Condition],
     ) -> bool {
-        let is_ahead = self.opened_us[usize::from(leader)] > now_us;
-        if is_ahead && !self.may_propose_ahead(leader) {
+        if self.opened_us[usize::from(leader)] > now_us {
             return self.lose_leader(now_us, all);
         }
         self.begin_view(all);
         self.wires.forget_before(now_us);
         let bytes = costs::proposal_bytes(self.wires.plan.rules(), entries);
-        (self.built_us, self.survey.knows_voters) = (now_us, self.survey.has_proposed && !is_ahead);
-        let lively = if self.survey.knows_voters { &self.voters } else { &self.signers };
+        let lively = if self.survey.has_proposed { &self.voters } else { &self.signers };
         let spread = Spread::new(&mut self.wires, (leader, &self.survey), lively, bytes);
         let check_us = costs::batch_us(entries);
         let deadline_us =
             self.patience.deadline_if_alive_us(spread.busy_us(&self.wires).unwrap_or(0));
         let [choose_us, plan_us] = [CHOOSING_US, PLANNING_US].map(|us| us * entries.len() as u64);
+        self.built_us = now_us;
         let times_us = (self.wires.work(leader, now_us, choose_us + check_us), deadline_us);
-        let Some((notarized, seen_us)) =
-            self.notarize((leader, spread), (check_us, is_ahead), times_us)
-        else {
+        let Some((notarized, seen_us)) = self.notarize((leader, spread), check_us, times_us) else {
             self.fail_term(now_us, deadline_us, true);
             return false;
         };
@@ -427,12 +412,9 @@ impl Network for Lines {
         let leader = usize::from(term.leader.unwrap_or_default());
         let opened_us = self.opened_us[leader].min(self.awaited_until_us);
         let seen_us = self.seen_us[leader].min(opened_us);
-        let is_own = !term.steps_us.is_empty();
-        let way_us = self.patience.round_trip_us();
-        let may_go_ahead = is_own && self.may_propose_ahead(leader as ValidatorId);
+        let guessed_us = seen_us.saturating_sub(self.patience.round_trip_us());
         Opening {
-            proposed_us: if is_own { self.built_us } else { seen_us.saturating_sub(way_us) },
-            ahead_us: may_go_ahead.then_some(self.planned_us[leader]),
+            proposed_us: if term.steps_us.is_empty() { guessed_us } else { self.built_us },
             round_us: opened_us - seen_us,
             earliest_us: opened_us + self.poll_us,
         }

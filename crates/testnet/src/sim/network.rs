@@ -34,8 +34,6 @@ pub(super) struct Opening {
     pub round_us: u64,
     /// The soonest that it can propose.
     pub earliest_us: u64,
-    /// The same without the notarization, if it may do so.
-    pub ahead_us: Option<u64>,
 }
 
 /// For each view the log calls one of `propose`, `lose_leader` and `stand_still`. The methods

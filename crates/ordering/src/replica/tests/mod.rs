@@ -1,4 +1,3 @@
-mod ahead;
 mod collecting;
 mod deferred;
 mod extremes;

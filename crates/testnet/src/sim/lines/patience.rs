@@ -29,10 +29,6 @@ impl Patience {
         self.timeouts.delays = Delays { sync, round_trip };
     }
 
-    pub fn delays(&self) -> Delays {
-        self.timeouts.delays
-    }
-
     pub fn round_trip_us(&self) -> u64 {
         micros(self.timeouts.delays.round_trip)
     }

@@ -36,7 +36,7 @@ impl Spread {
         bytes: usize,
     ) -> Self {
         let validators = wires.everyone().len();
-        let fit = survey.knows_voters.then(|| Signers::from_iter(lively.iter().copied()));
+        let fit = survey.has_proposed.then(|| Signers::from_iter(lively.iter().copied()));
         let (near, hop) =
             survey.helpers(wires, bytes, fit.as_ref()).map(|it| (it.helpers, it.hop)).unzip();
         let (line, loss) = (wires.assumed_line(leader), wires.loss(leader));
@@ -88,18 +88,11 @@ impl Spread {
         self.failed_by_the_near.as_ref().is_some_and(|it| 3 * it.count() > wires.seated().len())
     }
 
-    /// By validator: when it has checked the proposal, if enough is under way. For one that comes
-    /// ahead, `opened_us` says when each enters its view.
-    pub fn check(
-        &mut self,
-        wires: &mut Wires,
-        check_us: u64,
-        opened_us: Option<&[u64]>,
-    ) -> Vec<Option<u64>> {
+    /// By validator: when it has checked the proposal, if enough is under way.
+    pub fn check(&mut self, wires: &mut Wires, check_us: u64) -> Vec<Option<u64>> {
         let both = self.pieces_us.iter_mut().zip(&mut self.checks_us);
         for (validator, (pieces_us, check)) in (0..).zip(both) {
             if let Some(whole_us) = nth_soonest(pieces_us, self.shape.needed)
-                && let whole_us = whole_us.max(opened_us.map_or(0, |it| it[usize::from(validator)]))
                 && check.as_ref().is_none_or(|check| whole_us < check.start)
             {
                 *check = Some(whole_us..wires.work(validator, whole_us, check_us));

@@ -15,8 +15,6 @@ pub(super) struct Survey {
     /// It has made a proposal in this term, and one that over a third have lacked.
     pub has_proposed: bool,
     pub has_failed: bool,
-    /// It has had the votes for that proposal.
-    pub knows_voters: bool,
 }
 
 impl Survey {
@@ -36,7 +34,7 @@ impl Survey {
             Some((peer, Duration::from_micros(echoed_us - left_us)))
         };
         let round_trips = peers.into_iter().filter_map(&mut round_trip).collect();
-        Self { round_trips, ..Self::default() }
+        Self { round_trips, has_proposed: false, has_failed: false }
     }
 
     /// Those for so many bytes. With `fit`, only its members help.
