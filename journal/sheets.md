@@ -67,8 +67,8 @@ Three rules had relied on readings that stand alone.
 With [terms of two views](terms-of-two-views.md), half of all batches are a term's last. What missed such a batch left again only when its author had seen it, and from far away it then missed the next leader's first too.
 So in a term's last view, where round trips take 15 ms or more, offers go to both leaders. The study had found no gain in this, with terms of four views.
 
-Alone it took the p99 of `fast-calm` from 2.44 to 2.39 s and from 2.36 to 2.34 s, on two simulated seeds. That is little. It stays because [proposing ahead](proposing-ahead.md) builds a term's last batch at about the time when voters see its first, so that nearly all they send from then on is for the next leader.
-Offers were 1% of all bytes before.
+Alone it took the p99 of `fast-calm` from 2.44 to 2.39 s and from 2.36 to 2.34 s, on two simulated seeds. That is little, but so is its cost: offers were 1% of all bytes among 1,023 real validators, before and after.
+We did not time it alone on real processes.
 
 ## What is left
 
