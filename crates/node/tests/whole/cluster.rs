@@ -143,8 +143,6 @@ pub struct Cluster {
     pub delay: Duration,
     /// The addresses at which none of its datagrams arrives.
     pub unreached: Vec<String>,
-    /// How many of its lane's outputs can wait for such a node.
-    pub lane_room: usize,
     wires: Wires,
     starts: u8,
     slot: u32,
@@ -171,8 +169,8 @@ impl Cluster {
         let machines = (0..rules.validators).map(|_| Machine::default()).collect();
         let committee = Committee::new(Genesis::for_test(0, rules, first_address)).unwrap();
         let (wires, letters_to, delay, unreached, starts, slot) = <_>::default();
-        let (committee, lane_room) = (committee.into(), 256);
-        Self { committee, machines, letters_to, delay, unreached, lane_room, wires, starts, slot }
+        let committee = committee.into();
+        Self { committee, machines, letters_to, delay, unreached, wires, starts, slot }
     }
 
     pub fn plug_in(&self, node: usize) -> impl Socket + use<> {
@@ -247,8 +245,7 @@ impl Cluster {
     }
 
     pub fn start(&mut self, node: usize, tap: Option<Box<dyn Tap>>) {
-        let (socket, (lane, outputs)) =
-            (Box::new(self.plug_in(node)), mpsc::channel(self.lane_room));
+        let (socket, (lane, outputs)) = (Box::new(self.plug_in(node)), mpsc::channel(256));
         self.starts += 1;
         let machine = &mut self.machines[node];
         // As in a test network, so that some may begin the log without the rest.
@@ -304,16 +301,12 @@ impl Cluster {
 
     /// A new block of every shard, to node 0.
     pub fn submit_round(&mut self) {
-        self.submit_round_to(0);
-    }
-
-    pub fn submit_round_to(&mut self, node: usize) {
         self.slot += 1;
         for shard in 0..self.committee.rules().shards {
             let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
             let block = Block { shard, slot: self.slot, units: 1, salt, result };
             let block = Secret::test_producer(0, shard).sign(self.committee.id(), block);
-            let node = self.node(node).clone();
+            let node = self.node(0).clone();
             tokio::spawn(async move { node.submit(Entry::Block(block.into())).await });
         }
     }
