@@ -38,7 +38,8 @@ All of this is arithmetic, from the 163 ms that a mean run held a lane before th
 | The sparing alone, in the short outage | 16.2 / 12.0 | 14.5 / 10.3 |
 | The same on heights of 650 ms | 14.3 / 13.1 | 11.8 / 12.0 |
 | **Spare places follow the lanes** (E1). A shard's rate is its places over a block's wait, and the 25 hot shards had 375. On heights of 650 ms | 17.4 / 15.8 | 11.8 / 12.0 |
-| The same on the simulator's own heights | 12.6 / 10.2 | 14.5 / 10.3 |
+| The same among 300, with ten hot shards on heights of 1.2 s | 15.8 | 4.0 |
+| The same in the short outage, on the simulator's own heights | 12.6 / 10.2 | 14.5 / 10.3 |
 | **A hedge waits 200 ms and a height at least.** With a `back_limit` of 500 ms, half of the answers that were on time looked overdue. In `world-storm`, measured at 250 ms | 49.7 runs, 3.6 / 2.5 | 43.0 runs, 3.7 / 2.5 |
 
 Lists also no longer name the slashed, who come last anyway and took up to 60 of their places.
@@ -56,12 +57,12 @@ These are in the short outage, whose figure was about 12 / 10.
 
 | Trial | Result |
 |---|---|
-| No price for runs on full lanes; a quarter of it; ten times as much | 12.7 / 12.6; 12.0 / 11.3; 16.5 / 10.9. Passing over more takes more from the lanes than it saves |
+| No price for runs on full lanes; a quarter of it; ten times as much | 12.7 / 12.6; 12.0 / 11.3; 16.5 / 10.9. Passing over more takes more from the lanes than it saves. The first two let only one block be overdue |
 | No short terms | 12.6 / 11.5 |
 | Short terms without the votes that end them | 11.7 / 9.6, against 14.5 / 10.3 |
-| Only one block may be overdue | 9.0 / 9.5 and 9.6 / 10.0. But one bad block of 20 went unpunished in four of nine runs, and such blocks are what mends a crash on single lanes. It is worth another look |
+| Only one block may be overdue | 9.0 / 9.5 and 9.6 / 10.0. But one bad block of 20 went unpunished in three of nine runs, and such blocks are what mends a crash on single lanes. It is worth another look |
 | Overdue only beyond 1.5 times the median age; no stand-ins for such blocks on full lanes; sparing all above the median | Within the noise, on two seeds |
-| Lists that count after 3 terms, which is unsafe | 9.0 / 7.5. That is the most that any quicker list could gain |
+| Lists that count after 3 terms, which is unsafe | 9.0 / 7.5. That is about the most that any quicker list could gain |
 
 **A quicker list that is safe** needs randomness that liars cannot know when the list is named. One way needs no shared key: fix the list and a set of `f + 1` living validators, and mix in the sum of just their BLS signatures, which is unique.
 It would take about three heights. But any one member can withhold its signature, so a single liar would force the slow way about half the time. I did not build it. A threshold beacon has no such flaw.
