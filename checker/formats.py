@@ -125,7 +125,9 @@ def first_heads(genesis: Json) -> dict[int, bytes]:
 def block_bytes(block: Json) -> bytes:
     numbers = struct.pack(">HIQ", *place(block), block["units"])
     parent = b"\x01" + parent_bytes(block["parent"]) if "parent" in block else b""
-    return numbers + raw(block["salt"]) + raw(block["result"]) + parent
+    code = block.get("code")
+    code = b"\x03" + struct.pack(">I", code["length"]) + raw(code["root"]) if code else b""
+    return numbers + raw(block["salt"]) + raw(block["result"]) + parent + code
 
 
 def block_digest(block: Json) -> str:

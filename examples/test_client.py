@@ -94,6 +94,14 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify_heads(genesis, linked["heads"] | {"heads": heads})
 
+    def test_a_block_names_its_code(self) -> None:
+        vector = VECTORS["with_code"]
+        block, statement = vector["json"]["message"], bytes.fromhex(vector["statement"])
+        self.assertEqual(client.content_of(bytes(range(251)) * 200), block["code"])
+        self.assertEqual(client.block_statement(block), statement)
+        verdict = {"extension": f"00{statement.hex()}", "digest": client.sha256(statement).hex()}
+        self.assertEqual(client.block_of(verdict), block)
+
     def test_the_quorum_follows_seats_that_are_added_and_vacated(self) -> None:
         genesis, resized = VECTORS["genesis"], VECTORS["resized"]
         era = client.first_era(genesis)

@@ -1,14 +1,15 @@
 use crate::{
     exit,
     output::Output,
-    worker::{self, Placement, Terms, WARNINGS},
+    producing::name_code,
+    worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
 use lattice_api::wire::word;
 use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks, serve_checks};
-use lattice_protocol::{Block, Digest};
+use lattice_protocol::{Block, Digest, Manifest, Parent};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
-use std::{fmt, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 /// How the process that makes the checks ends. An executor's own exit is unlikely to give either.
 const PASSED: u8 = 200;
@@ -39,9 +40,17 @@ pub struct Args {
     /// That block's slot
     #[arg(long, default_value_t = 0, requires = "salt")]
     slot: u32,
+    /// The result of that block's parent, if it names one
+    #[arg(long, value_name = "HEX", requires = "salt")]
+    parent_result: Option<Digest>,
+    /// A copy of the code that it names, which the executor must find too
+    #[arg(long, value_name = "FILE", requires = "salt")]
+    code: Option<PathBuf>,
     /// Check it as `node --unconfined` would run it
     #[arg(long)]
     unconfined: bool,
+    #[command(flatten)]
+    settings: NodeConfig,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -64,6 +73,7 @@ pub fn run<E: Executor>(
     if let Some(served) = args.worker.serve(&executor, |it| serve_checks(it, &executor)) {
         return served;
     }
+    args.settings.configure::<E>()?;
     let terms = Terms::new::<E>(placement, args.unconfined, Vec::new(), &[])?;
     check_cpu_clocks()?;
     if args.as_child {
@@ -71,18 +81,19 @@ pub fn run<E: Executor>(
     } else if let Placement::Worker = placement {
         return check_in_a_child(args.output);
     }
-    let Args { salt, units, shard, slot, output, as_child, .. } = args;
-    let block = salt.zip(units).map(|(salt, units)| Block {
-        shard,
-        slot,
-        units,
-        salt,
-        result: Digest::default(),
+    let Args { salt, units, shard, slot, parent_result, code, output, as_child, .. } = args;
+    let parent = parent_result.map(|result| Parent { slot: 0, digest: Digest::default(), result });
+    let code = code.as_deref().map(name_code).transpose()?;
+    let block = salt.zip(units).map(|(salt, units)| Manifest {
+        parent,
+        code,
+        ..Block { shard, slot, units, salt, result: Digest::default() }.into()
     });
     let checker = terms.once(WARNINGS);
     let worker = move || terms.impose(worker::command(WARNINGS));
+    let preparer = worker::preparer::<E>(placement, worker.clone());
     let workers = matches!(placement, Placement::Worker).then_some((worker, checker));
-    let checks = check_contract(executor, workers, block)?;
+    let checks = check_contract(executor, workers, preparer, block)?;
     let passed = checks.iter().all(|check| check.passed);
     output.print(&Findings { passed, checks })?;
     Ok(if as_child {

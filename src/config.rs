@@ -3,6 +3,7 @@
 use crate::{files, genesis};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
+use lattice_execution::Settings;
 use lattice_process::{Level, LogFormat};
 use lattice_protocol::LaneCount;
 use serde::{Deserialize, Deserializer, de::Error};
@@ -12,6 +13,7 @@ use std::{
 };
 
 pub const DEFAULT_API: &str = "127.0.0.1:7700";
+const DEFAULT_DATA: &str = "data";
 
 #[derive(clap::Args)]
 pub struct Sources {
@@ -76,6 +78,9 @@ struct Choices {
     #[arg(long, value_name = "LEVEL")]
     #[serde(alias = "log-level", deserialize_with = "log_level")]
     log_level: Option<Level>,
+    /// Only a file has it.
+    #[arg(skip)]
+    executor: toml::Table,
 }
 
 fn log_format<'de, D: Deserializer<'de>>(input: D) -> Result<Option<LogFormat>, D::Error> {
@@ -103,15 +108,29 @@ pub struct Config {
     pub unconfined: bool,
     pub log_format: LogFormat,
     pub log_level: Level,
+    pub executor: Settings,
+}
+
+/// A file's choices, and the folder at which its paths start.
+fn read(file: Option<&Path>) -> anyhow::Result<(Choices, &Path)> {
+    let choices = file.map(|path| files::read_toml(path, "a node's configuration")).transpose()?;
+    Ok((choices.unwrap_or_default(), file.and_then(Path::parent).unwrap_or(Path::new(""))))
+}
+
+pub fn executor_folder(data: &Path) -> PathBuf {
+    data.join("executor")
+}
+
+/// Those of a node that has this file and no flags.
+pub fn executor_settings(file: Option<&Path>) -> anyhow::Result<Settings> {
+    let (Choices { data, executor: table, .. }, home) = read(file)?;
+    Ok(Settings { folder: executor_folder(&home.join(data.unwrap_or(DEFAULT_DATA.into()))), table })
 }
 
 impl Config {
     /// Paths in the file, and the default ones, start from the file's folder.
     pub fn resolve(Sources { config, flags }: Sources) -> anyhow::Result<Self> {
-        let file = config.as_deref();
-        let home = file.and_then(Path::parent).unwrap_or(Path::new(""));
-        let file = file.map(|path| files::read_toml::<Choices>(path, "a node's configuration"));
-        let file = file.transpose()?.unwrap_or_default();
+        let (file, home) = read(config.as_deref())?;
         ensure!(
             flags.previous.or(file.previous).is_none(),
             "--previous is gone, since two releases no longer share a log. Remove it, and `previous` \
@@ -121,10 +140,12 @@ impl Config {
         let at_home =
             |path: Option<PathBuf>, default: &str| home.join(path.unwrap_or(default.into()));
         let key = flags.key.or(file.key.map(|key| home.join(key)));
+        let data = flags.data.unwrap_or(at_home(file.data, DEFAULT_DATA));
         Ok(Self {
             key: key.context("a node needs its secret key: give --key, or `key` in --config")?,
             genesis: flags.genesis.unwrap_or(at_home(file.genesis, genesis::DEFAULT_FILE)),
-            data: flags.data.unwrap_or(at_home(file.data, "data")),
+            executor: Settings { folder: executor_folder(&data), table: file.executor },
+            data,
             signing_record: flags.signing_record.or(file.signing_record.map(|at| home.join(at))),
             listen: flags.listen.or(file.listen),
             api: flags.api.or(file.api).unwrap_or(DEFAULT_API.parse()?),
@@ -162,6 +183,8 @@ impl Config {
         let switches = switches.into_iter().filter(|it| it.1);
         let settings = settings.map(|(key, value)| (key.into(), value.into()));
         let settings = settings.chain(switches.map(|(key, value)| (key.into(), value.into())));
+        let executor = Some(self.executor.table.clone()).filter(|it| !it.is_empty());
+        let settings = settings.chain(executor.map(|table| ("executor".into(), table.into())));
         Ok(settings.chain([("lanes".into(), toml::Value::try_from(self.lanes)?)]).collect())
     }
 }

@@ -1,6 +1,6 @@
 mod continuing;
 
-use crate::{files, key_files::PublicFile, output::Output, probe};
+use crate::{files, key_files::PublicFile, output::Output, probe, worker::NodeConfig};
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_execution::Executor;
 use lattice_protocol::{
@@ -41,6 +41,8 @@ pub struct Args {
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = DEFAULT_FILE)]
     out: PathBuf,
+    #[command(flatten)]
+    settings: NodeConfig,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -124,7 +126,7 @@ pub fn check_apart(one: &str, other: &str) -> Result<(), String> {
 }
 
 pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
-    let Args { founding, out, output, continuing } = args;
+    let Args { founding, out, settings, output, continuing } = args;
     let Some(args) = founding else { return continuing::run(&continuing, &out, output) };
     let producer = |path: &PathBuf| Ok(PublicFile::read(path)?.identity.signing_key);
     let genesis = Genesis {
@@ -152,6 +154,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     }
     // Last, since it takes seconds.
     if args.reference_probe_ns.is_none() {
+        settings.configure::<E>()?;
         let (measured, probe) = probe::measure(executor()).context("give --reference-probe-ns")?;
         let (reference_probe_ns, genesis) = (Some(measured.probe_ns), committee.genesis().clone());
         committee = Committee::new(Genesis { reference_probe_ns, probe, ..genesis })?;

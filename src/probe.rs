@@ -2,7 +2,10 @@ mod record;
 
 pub use record::ProbeFile;
 
-use crate::{output::Output, worker::is_built_in};
+use crate::{
+    output::Output,
+    worker::{NodeConfig, is_built_in},
+};
 use lattice_execution::{
     Clock, CpuShare, Executor, Reference, Stopwatch, check_cpu_clocks, weigh_probe,
 };
@@ -28,14 +31,18 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = parse_period)]
     time: Option<Duration>,
     #[command(flatten)]
+    settings: NodeConfig,
+    #[command(flatten)]
     output: Output,
 }
 
 #[derive(Serialize)]
 struct Measured(Reference);
 
-pub fn run(args: Args, executor: impl Executor) -> anyhow::Result<ExitCode> {
-    let reference = Reference::measure(&mut stopwatch(executor)?, args.time.unwrap_or(USUAL_TIME));
+pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+    args.settings.configure::<E>()?;
+    let reference =
+        Reference::measure(&mut stopwatch(executor())?, args.time.unwrap_or(USUAL_TIME));
     args.output.print(&Measured(reference))?;
     if !args.output.json {
         let Reference { scatter, low_ns, high_ns, .. } = reference;

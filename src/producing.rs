@@ -3,11 +3,13 @@
 
 use crate::{
     keyring::KeyFiles,
-    worker::{self, Placement, Terms, WARNINGS},
+    worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
-use anyhow::{anyhow, bail, ensure};
-use lattice_execution::{Clock, Executor, LocalError, RunState, Speed, answer_once, ask_once};
-use lattice_protocol::{Block, Digest, Secret};
+use anyhow::{Context, anyhow, bail, ensure};
+use lattice_execution::{
+    Clock, Executor, Input, LocalError, RunState, Speed, answer_once, ask_once,
+};
+use lattice_protocol::{Content, Digest, Manifest, Secret};
 use serde::{Deserialize, Serialize};
 use std::{
     path::Path,
@@ -25,13 +27,15 @@ pub struct Args {
     #[arg(long)]
     unconfined: bool,
     #[command(flatten)]
+    settings: NodeConfig,
+    #[command(flatten)]
     worker: worker::Args,
 }
 
 /// A block, and what the executor is to fill in.
 #[derive(Serialize, Deserialize)]
 pub struct Draft {
-    pub block: Block,
+    pub block: Manifest,
     /// The time that its units are to take.
     pub work: Option<Duration>,
     /// For how long its result is to be sought.
@@ -46,13 +50,17 @@ impl Args {
         self.worker.serve(&executor, |confinement| answer_once::<E, _, _>(confinement, complete))
     }
 
+    pub fn configure<E: Executor>(&self) -> anyhow::Result<()> {
+        self.settings.configure::<E>()
+    }
+
     /// A producer's blocks hold its users' code, so they are kept from its key too.
     pub fn complete<E: Executor>(
         &self,
         draft: Draft,
         executor: impl Fn() -> E,
         (key, secret): (&Path, &Secret),
-    ) -> anyhow::Result<Block> {
+    ) -> anyhow::Result<Manifest> {
         if draft.work.is_none() && draft.result_within.is_none() {
             return Ok(draft.block);
         }
@@ -68,16 +76,23 @@ impl Args {
 }
 
 impl Draft {
-    fn complete(self, mut executor: impl Executor) -> anyhow::Result<Block> {
-        let mut block = self.block;
+    fn complete<E: Executor>(self, mut executor: E) -> anyhow::Result<Manifest> {
+        let (mut block, input) =
+            (self.block, Input::prepared_here::<E>(self.block).map_err(failed)?);
         if let Some(work) = self.work {
-            block.units = speed(&mut executor, &block)?.units(work);
+            block.units = speed(&mut executor, &input)?.units(work);
         }
         if let Some(limit) = self.result_within {
-            block.result = result(executor, &block, limit)?;
+            block.result = result(executor, &input.with_units(block.units), limit)?;
         }
         Ok(block)
     }
+}
+
+/// How a block's statement names the code in this file.
+pub fn name_code(file: &Path) -> anyhow::Result<Content> {
+    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    Content::of(&bytes).with_context(|| format!("{} is empty, or has over 4 GiB", file.display()))
 }
 
 struct Trial<'a, E: Executor> {
@@ -86,8 +101,8 @@ struct Trial<'a, E: Executor> {
 }
 
 impl<'a, E: Executor> Trial<'a, E> {
-    fn start(executor: &'a mut E, block: &Block) -> anyhow::Result<Self> {
-        let run = executor.begin(block).map_err(failed)?;
+    fn start(executor: &'a mut E, input: &Input) -> anyhow::Result<Self> {
+        let run = executor.begin_with(input).map_err(failed)?;
         let mut trial = Self { executor, run };
         while trial.is_running()? && !trial.executor.load(&mut trial.run).map_err(failed)? {}
         Ok(trial)
@@ -119,15 +134,16 @@ fn failed(cause: LocalError) -> anyhow::Error {
 }
 
 /// Gives up after `limit`, or at once where the units foretell that it would.
-fn result<E: Executor>(mut executor: E, block: &Block, limit: Duration) -> anyhow::Result<Digest> {
+fn result<E: Executor>(mut executor: E, input: &Input, limit: Duration) -> anyhow::Result<Digest> {
+    let block = input.block();
     let too_long = format!(
         "finding the result of {} units would take over {}; give --result, or a longer --timeout",
         block.units,
         humantime::format_duration(limit)
     );
-    let foretold = E::EVEN_UNITS.then(|| speed(&mut executor, block).ok()).flatten();
+    let foretold = E::EVEN_UNITS.then(|| speed(&mut executor, input).ok()).flatten();
     ensure!(foretold.is_none_or(|speed| block.units <= speed.units(limit)), too_long);
-    let (began, mut trial) = (Instant::now(), Trial::start(&mut executor, block)?);
+    let (began, mut trial) = (Instant::now(), Trial::start(&mut executor, input)?);
     let (mut left, mut step) = (block.units, 1);
     while trial.is_running()? && left > 0 {
         ensure!(began.elapsed() < limit, too_long);
@@ -139,8 +155,8 @@ fn result<E: Executor>(mut executor: E, block: &Block, limit: Duration) -> anyho
 }
 
 /// Times the first few dozen milliseconds of an endless block like this one.
-fn speed(executor: &mut impl Executor, like: &Block) -> anyhow::Result<Speed> {
-    let mut trial = Trial::start(executor, &Block { units: u64::MAX, ..*like })?;
+fn speed(executor: &mut impl Executor, like: &Input) -> anyhow::Result<Speed> {
+    let mut trial = Trial::start(executor, &like.with_units(u64::MAX))?;
     let mut units = 1_u64;
     // Twice in a row, since a wait for a core can make any one stretch look long.
     while !(trial.advance_unfinished(units)? && trial.advance_unfinished(units)?) {

@@ -4,7 +4,7 @@ use crate::{
     remote::{Remote, repeat},
 };
 use lattice_api::client::ClientError;
-use lattice_api::wire::{Health, Margin, Status, ValidatorEntry, word};
+use lattice_api::wire::{ExecutorStatus, Health, Margin, Status, ValidatorEntry, word};
 use lattice_node::Wait;
 use lattice_wording::parse_period;
 use serde::Serialize;
@@ -165,6 +165,15 @@ impl fmt::Display for Overview {
         writeln!(f, "network    {name:?} {network}")?;
         let Status { era, pending_motions, version, .. } = &self.status;
         writeln!(f, "release    {version}")?;
+        let ExecutorStatus { version, validators, .. } = &self.status.executor;
+        if validators.keys().chain([version]).any(|it| it.is_named()) {
+            let counts = validators.iter().map(|(version, count)| format!("{count} on {version}"));
+            writeln!(
+                f,
+                "executor   {version}; of all validators, {}",
+                Vec::from_iter(counts).join(", ")
+            )?;
+        }
         writeln!(f, "changes    era {era}, {pending_motions} pending")?;
         if let Some(state) = self.status.roster.as_ref().filter(|it| !it.is_trouble()) {
             writeln!(f, "roster     {state}")?;

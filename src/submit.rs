@@ -1,7 +1,7 @@
 use crate::{
     evidence, exit, genesis, key_files,
     output::{Output, describe},
-    producing::{self, Draft},
+    producing::{self, Draft, name_code},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
@@ -11,8 +11,8 @@ use lattice_api::{
 };
 use lattice_execution::Executor;
 use lattice_protocol::{
-    Block, Change, Committee, Decision, Digest, HexBytes, Manifest, Parent, Reason, Secret, Signed,
-    Succession,
+    Block, Change, Committee, Content, Decision, Digest, HexBytes, Manifest, Parent, Reason,
+    Secret, Signed, Succession,
 };
 use lattice_wording::{parse_period, tell};
 use serde::Serialize;
@@ -56,6 +56,9 @@ pub struct Args {
     /// In a shard that has a head, the block that it follows: SLOT:DIGEST:RESULT, or only a RESULT for slot 0
     #[arg(long)]
     parent: Option<Parent>,
+    /// A copy of the code that the block names. Validators must be able to find it
+    #[arg(long, value_name = "FILE", value_parser = |file: &str| name_code(file.as_ref()).map_err(|it| format!("{it:#}")))]
+    code: Option<Content>,
     /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
@@ -79,7 +82,7 @@ pub struct Args {
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Answer {
-    Logged(Manifest),
+    Logged(Box<Manifest>),
     Decided(Box<ProvedVerdict>),
 }
 
@@ -87,6 +90,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
     if let Some(served) = args.producing.serve(&executor) {
         return served;
     }
+    args.producing.configure::<E>()?;
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     args.learn_shards(&mut succession, &secret)?;
@@ -100,7 +104,6 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
             }
             let draft = args.draft(succession.current(), shard);
             let block = args.producing.complete(draft, &executor, (&args.key, &secret))?;
-            let block = Manifest { parent: args.parent, ..block.into() };
             // Only now, so that a block which cannot be made is refused without a node.
             let is_fixed = |it: &Succession| args.fixed_shard(it).is_some();
             if args.shard.is_none() && is_fixed(&succession) {
@@ -281,7 +284,11 @@ impl Args {
         let slot = self.slot;
         let place = Digest::of(&[&committee.id().0, &shard.to_be_bytes(), &slot.to_be_bytes()]);
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
-        let block = Block { shard, slot, units: self.units, salt, result };
+        let block = Manifest {
+            parent: self.parent,
+            code: self.code,
+            ..Block { shard, slot, units: self.units, salt, result }.into()
+        };
         let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
         Draft { block, work: self.work, result_within: self.result.is_none().then_some(limit) }
     }
@@ -326,7 +333,7 @@ async fn follow(
     };
     repeat(ClientError::is_transient, submit).await?;
     if no_wait {
-        return Ok(Answer::Logged(block.message));
+        return Ok(Answer::Logged(block.message.into()));
     }
     let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);
     Ok(Answer::Decided(verdict.await?.into()))

@@ -4,6 +4,7 @@
 mod changed_probe;
 mod confined;
 mod every_fault;
+mod releases;
 
 use crate::{Folder, LATTICE, walkthrough::follow_the_manual_with};
 use serde_json::Value;

@@ -5,7 +5,7 @@
 
 use crate::wire::{Margin, Side};
 use lattice_ledger::{Class, OpenBlock};
-use lattice_protocol::{BlockRef, Reading, Role, Rules, ValidatorId};
+use lattice_protocol::{BlockRef, Finding, Reading, Role, Rules, ValidatorId};
 use lattice_rules::{Bounds, Claim};
 use std::collections::VecDeque;
 
@@ -14,17 +14,27 @@ const LEAST_READINGS: usize = 3;
 /// A few minutes of one validator's blocks among 900.
 const SAMPLES: usize = 32;
 
-/// Each for one block, oldest first.
+/// Each for one block, oldest first. `None` stands for one on whose result it differed from the others.
 #[derive(Clone, Default)]
-pub struct Margins(VecDeque<Margin>);
+pub struct Margins(VecDeque<Option<Margin>>);
 
 impl Margins {
     pub fn note_closed(&mut self, rules: &Rules, me: ValidatorId, open: &OpenBlock) {
         // A bad block's backers read first and may all be lying, which would make the rest look wrong.
         let doubted = if open.class == Some(Class::Bad) { &open.backers[..] } else { &[] };
-        if open.readings.contains_key(&me) {
-            let readings = open.readings.iter().map(|(&id, &reading)| (id, reading));
-            self.note(rules, me, open.reference, readings, doubted);
+        let Some(own) = open.readings.get(&me) else { return };
+        let invalid = open.readings.values().filter(|it| it.finding == Finding::Invalid).count();
+        // Another result counts as an endless time, but says nothing of the machine's speed.
+        match (own.finding, open.class) {
+            (Finding::Invalid, Some(Class::Short)) => self.keep(None),
+            (Finding::Valid, Some(Class::Bad)) if 2 * invalid > open.readings.len() => {
+                self.keep(None)
+            }
+            (Finding::Invalid, _) => {}
+            _ => {
+                let readings = open.readings.iter().map(|(&id, &reading)| (id, reading));
+                self.note(rules, me, open.reference, readings, doubted);
+            }
         }
     }
 
@@ -46,15 +56,23 @@ impl Margins {
         let claims: Vec<_> = telling.map(claim).collect();
         let Some((side, headroom)) = nearest_bound(rules, me, &claims) else { return };
         let warning = headroom < f64::from(rules.slash_factor).sqrt();
+        self.keep(Some(Margin { samples: 1, shard, slot, side, headroom, warning }));
+    }
+
+    fn keep(&mut self, margin: Option<Margin>) {
         if self.0.len() == SAMPLES {
             self.0.pop_front();
         }
-        self.0.push_back(Margin { samples: 1, shard, slot, side, headroom, warning });
+        self.0.push_back(margin);
+    }
+
+    pub fn other_results(&self) -> usize {
+        self.0.iter().filter(|it| it.is_none()).count()
     }
 
     pub fn worst(&self) -> Option<Margin> {
-        let worst = self.0.iter().min_by(|a, b| a.headroom.total_cmp(&b.headroom))?;
-        Some(Margin { samples: self.0.len(), ..*worst })
+        let worst = self.0.iter().flatten().min_by(|a, b| a.headroom.total_cmp(&b.headroom))?;
+        Some(Margin { samples: self.0.len() - self.other_results(), ..*worst })
     }
 }
 

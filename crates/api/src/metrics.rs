@@ -202,6 +202,11 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_lane_fetch_seconds_total", "Time that those fetches took.", Some(seconds(lane.fetch_us))),
         ("lattice_lane_fetch_errors_total", "Fetches that failed.", whole(lane.fetch_errors)),
         ("lattice_lane_awaiting_data", "Duties whose data has not come.", whole(lane.awaiting_data)),
+        ("lattice_lane_prepared_total", "Codes that were prepared.", whole(lane.prepared)),
+        ("lattice_lane_prepare_seconds_total", "Time that all tries at preparing took.", Some(seconds(lane.prepare_us))),
+        ("lattice_lane_prepare_errors_total", "Tries that gave nothing.", whole(lane.prepare_errors)),
+        ("lattice_lane_prepared_bytes", "The prepared code that the node keeps.", whole(lane.prepared_bytes)),
+        ("lattice_own_other_results", "Of the last 32 blocks that it read, those whose result the network found otherwise.", whole(status.executor.other_results as u64)),
         ("lattice_lane_misexecuted_total", "Blocks that gave two results on this machine.", whole(lane.misexecuted)),
         ("lattice_lane_crashes_total", "Executor workers that crashed or hung.", whole(lane.crashes)),
         ("lattice_lane_cpu_seconds_total", "The lane's CPU time.", Some(lane.cpu_ns as f64 / 1e9)),
@@ -241,6 +246,17 @@ pub(crate) fn of_validator(
     for fault in Fault::ALL {
         faults.with_label_values(&[&word(&fault)]).set((status.lane.fault == Some(fault)).into());
     }
+    let help = "Validators that say that they run this version of the executor.";
+    let executors = scrape.gauges("lattice_executor_validators", help, &["version"]);
+    for (version, &count) in status.executor.validators.iter().filter(|_| status.ready) {
+        executors.with_label_values(&[version.as_str()]).set(count as f64);
+    }
+    let own_executor = scrape.gauges(
+        "lattice_executor_info",
+        "Always 1; the label names this node's executor.",
+        &["version"],
+    );
+    own_executor.with_label_values(&[status.executor.version.as_str()]).set(1.0);
     let help = "Always 1; the labels name the build.";
     let build = scrape.gauges("lattice_build_info", help, &["version", "protocol"]);
     build.with_label_values(&[&status.version, &PROTOCOL_VERSION.to_string()]).set(1.0);

@@ -105,8 +105,10 @@ fn of_those_lacking(open: &OpenBlock) -> String {
 
 fn parked(ledger: &Ledger, open: &OpenBlock) -> Need {
     let (need, awaits) = (undisputed(ledger, open), lacking(open));
+    let code =
+        if open.block.code.is_some() { ", or for its code to come or be prepared" } else { "" };
     let summary = format!(
-        "It waits for its data: {} Check that \
+        "It waits for its data{code}: {} Check that \
          its producer serves it. Otherwise it lapses in {} s without a verdict, and can be sent again.",
         match awaits.len() {
             1 => "1 validator says that it cannot get it, and keeps trying.".into(),

@@ -16,7 +16,8 @@ use crate::{
     space::SpaceWatch,
     stalls,
     wire::{
-        ErrorBody, ErrorCode, HealthReport, MotionEntry, ProcessStatus, Progress, Status, word,
+        ErrorBody, ErrorCode, ExecutorStatus, HealthReport, MotionEntry, ProcessStatus, Progress,
+        Status, count_executors, word,
     },
 };
 use axum::extract::FromRef;
@@ -315,7 +316,7 @@ impl Shared {
     }
 
     pub fn status(&self) -> Status {
-        let margin = self.recent().margins.worst();
+        let margins = self.recent().margins.clone();
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
         let outage_us = lock(&self.pauses).behind_backlog(header.time_us);
@@ -353,7 +354,14 @@ impl Shared {
                 self.node.since_last_turn(),
                 (self.dropped_log_lines)(),
             ),
-            margin,
+            margin: margins.worst(),
+            executor: ExecutorStatus {
+                version: self.lane.executor(),
+                validators: count_executors(
+                    history.ledger().seats().ids().map(|id| history.ledger().executor(id)),
+                ),
+                other_results: margins.other_results(),
+            },
             ..Status::bare(self.node.validator(), committee, history.succession().current())
         };
         Status { warnings: status.diagnose(), ..status }

@@ -21,7 +21,7 @@ fn reading(stopwatch: &mut Stopwatch<Maze>, reads: u64) -> f64 {
     let salt = HexBytes(rand::random());
     let block =
         Block { shard: 0, slot: 0, units: Maze::units_for(reads, &salt), salt, result: salt };
-    let mut run = stopwatch.begin(&block).expect("the workload cannot fail");
+    let mut run = stopwatch.begin(&block.into()).expect("the workload cannot fail");
     let (before_ns, mut slices) = (f64::from(stopwatch.probe()), Vec::new());
     loop {
         let start = Instant::now();

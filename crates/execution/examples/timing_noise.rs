@@ -42,7 +42,7 @@ fn sample(
         let salt = HexBytes(rand::random());
         let units = units_in(share.cpu_time(Duration::from_millis(work_ms)), &salt);
         let block = Block { shard: 0, slot: 0, units, salt, result: salt };
-        let mut run = stopwatch.begin(&block).expect("the workload cannot fail");
+        let mut run = stopwatch.begin(&block.into()).expect("the workload cannot fail");
         let (mut plain_us, mut slices) = (0.0, Vec::new());
         loop {
             let start = thread_cpu_time();

@@ -27,7 +27,7 @@ fn block(units: u64) -> Block {
 
 /// Returns the time that the lane would report, and the slices.
 fn execute(meter: &mut impl Meter, block: &Block) -> (u64, u64) {
-    let (mut run, mut slices) = (meter.begin(block).unwrap(), Vec::new());
+    let (mut run, mut slices) = (meter.begin(&(*block).into()).unwrap(), Vec::new());
     loop {
         let slice = meter.run(&mut run, SLICE_US).unwrap();
         slices.push(slice);
@@ -45,7 +45,7 @@ fn mean_us(times: u32, mut work: impl FnMut()) -> f64 {
 
 /// An empty slice, an empty block, and a real block by the wall clock and as reported.
 fn round(meter: &mut impl Meter, real: &Block) -> [f64; 5] {
-    let (mut run, mut reported) = (meter.begin(&block(0)).unwrap(), (0, 0));
+    let (mut run, mut reported) = (meter.begin(&block(0).into()).unwrap(), (0, 0));
     let slice = mean_us(500, || _ = meter.run(&mut run, SLICE_US).unwrap());
     let empty = mean_us(500, || _ = execute(meter, &block(0)));
     let wall = mean_us(1, || reported = execute(meter, real));

@@ -1,7 +1,7 @@
 //! A second workload, as unlike the built-in one as a virtual machine is: it waits for memory, and
 //! its units differ in cost within a block and from block to block.
 
-use crate::{Executor, LocalError};
+use crate::{Executor, LocalError, Parts};
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{
     hint::black_box,
@@ -93,6 +93,8 @@ impl Walk {
 
 impl Executor for Maze {
     type Run = Walk;
+    /// It has no state, so any parent will do.
+    const TAKES: Parts = Parts::PARENT;
 
     fn begin(&mut self, block: &Block) -> Result<Walk, LocalError> {
         Ok(Walk::new(&block.salt))

@@ -44,3 +44,11 @@ pub fn data_bytes(pid: u32) -> Option<u64> {
     let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
     Some(statm.split(' ').nth(5)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
 }
+
+/// What `/proc/cpuinfo` says of the first processor under these names.
+pub fn processor_fields(names: &[&str]) -> String {
+    let all = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let fields = all.lines().map_while(|line| line.split_once(':'));
+    let named = fields.filter(|(name, _)| names.contains(&name.trim()));
+    Vec::from_iter(named.map(|(_, value)| value.trim())).join(" ")
+}

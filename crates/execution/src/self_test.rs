@@ -15,7 +15,7 @@ pub(crate) enum SelfTest {
 
 pub(crate) fn run(prober: &mut Prober<impl Meter>) -> Result<SelfTest, LocalError> {
     let Some(block) = prober.meter.test_block() else { return Ok(SelfTest::Missing) };
-    let mut run = Execution::begin(prober, &block)?;
+    let mut run = Execution::begin(prober, &block.into())?;
     while run.sample.result.is_none() && run.time_us < LONGEST_US {
         run.advance(prober, f64::INFINITY)?;
     }

@@ -2,14 +2,21 @@
 
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
-    net::{AddressFamily, SocketFlags, SocketType, socketpair},
+    net::{
+        AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+        SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
+    },
 };
 use serde::{Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
     fs::File,
-    io::{self, Read, Write},
-    os::{fd::OwnedFd, unix::net::UnixDatagram},
+    io::{self, IoSlice, IoSliceMut, Read, Write},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::net::UnixDatagram,
+    },
     time::Duration,
 };
 
@@ -17,6 +24,7 @@ use std::{
 const LONGEST_PACKET: usize = 8192;
 /// At four bytes each, they fit a packet.
 const LONGEST_TEXT_CHARS: usize = 1000;
+const ONE_FILES_SPACE: usize = rustix::cmsg_space!(ScmRights(1));
 
 pub fn clipped(text: impl Display) -> String {
     text.to_string().chars().take(LONGEST_TEXT_CHARS).collect()
@@ -55,6 +63,31 @@ impl PacketSocket {
         let mut packet = [0; LONGEST_PACKET];
         let length = (&self.0).read(&mut packet)?;
         decode(&packet[..length])
+    }
+
+    /// Only the node can send one.
+    pub fn send_with_file(&self, message: &impl Serialize, file: Option<&File>) -> io::Result<()> {
+        let Some(file) = file else { return self.send(message) };
+        let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); ONE_FILES_SPACE]);
+        let mut extras = SendAncillaryBuffer::new(&mut space);
+        extras.push(SendAncillaryMessage::ScmRights(&files));
+        let packet = encode(message)?;
+        let send = || sendmsg(&self.0, &[IoSlice::new(&packet)], &mut extras, SendFlags::NOSIGNAL);
+        Ok(rustix::io::retry_on_intr(send).map(drop)?)
+    }
+
+    /// A process with too many open files gets the message without its file.
+    pub fn receive_with_file<T: DeserializeOwned>(&self) -> io::Result<(T, Option<File>)> {
+        let (mut packet, mut space) =
+            ([0; LONGEST_PACKET], [MaybeUninit::uninit(); ONE_FILES_SPACE]);
+        let (mut extras, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::CMSG_CLOEXEC);
+        let length =
+            recvmsg(&self.0, &mut [IoSliceMut::new(&mut packet)], &mut extras, flags)?.bytes;
+        let file = extras.drain().find_map(|extra| match extra {
+            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            _ => None,
+        });
+        Ok((decode(&packet[..length])?, file.map(File::from)))
     }
 
     /// Whether a packet comes, or the other end goes, within this time.

@@ -2,11 +2,11 @@
 
 use crate::{
     CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, ProbeCheck, Runner,
-    Stopwatch, Turn, Untimed, check_cpu_clocks, timetable::Timetable,
+    Stopwatch, Untimed, Workshop, check_cpu_clocks, timetable::Timetable,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
-use lattice_protocol::{LaneCount, Rules, ValidatorId};
+use lattice_protocol::{ExecutorVersion, LaneCount, Rules, ValidatorId};
 use std::{
     io,
     process::Command,
@@ -18,9 +18,6 @@ use tokio::sync::mpsc::{Sender, WeakSender};
 
 /// Votes go before execution when cores are short. The lane's readings do not suffer from that.
 pub(crate) const NICENESS: i32 = 5;
-/// How often an idle lane looks whether its worker has ended, and whether a new one is ready.
-const IDLE_WORKERS_LOOK: Duration = Duration::from_millis(500);
-const STARTING_WORKERS_LOOK: Duration = Duration::from_millis(10);
 
 /// The node's view of whatever executes blocks for it.
 pub trait Worker: Send {
@@ -33,6 +30,10 @@ pub trait Worker: Send {
     /// What the node tells the network.
     fn lanes(&self) -> LaneCount {
         LaneCount::ONE
+    }
+
+    fn executor(&self) -> ExecutorVersion {
+        ExecutorVersion::default()
     }
 }
 
@@ -71,7 +72,7 @@ pub fn spawn_isolated(
     }
     let prepare = |place: Place| {
         let (meter, rules) = (meters[place.index()].clone().under(check.clone()), rules.clone());
-        move || Supervised { lane: Lane::at(place, meter.clone(), rules), meter }
+        move || Lane::at(place, meter, rules)
     };
     spawn_if_timeable(me, lanes, prepare, &check, outputs)
 }
@@ -91,30 +92,6 @@ fn spawn_if_timeable<S: Runner, B: FnOnce() -> S + Send + 'static>(
     start(me, lanes, prepare, check, outputs)
 }
 
-/// A lane whose figures include its worker's.
-struct Supervised {
-    lane: Lane<Isolated>,
-    meter: Isolated,
-}
-
-impl Runner for Supervised {
-    fn observe(&mut self, agenda: Agenda) {
-        self.lane.observe(agenda);
-    }
-
-    fn turn(&mut self) -> Option<Turn> {
-        self.lane.turn()
-    }
-
-    fn figures(&self) -> LaneFigures {
-        self.meter.complete(self.lane.figures())
-    }
-
-    fn longest_rest(&self) -> Option<Duration> {
-        Some(if self.lane.is_ready() { IDLE_WORKERS_LOOK } else { STARTING_WORKERS_LOOK })
-    }
-}
-
 /// Like [`spawn`], for something that wraps a [`Lane`]. What `prepare` returns builds it on the
 /// lane's thread.
 pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
@@ -122,9 +99,8 @@ pub fn spawn_runners<S: Runner, B: FnOnce() -> S + Send + 'static>(
     lanes: LaneCount,
     prepare: impl FnMut(Place) -> B,
     outputs: Sender<Output>,
-) -> io::Result<(Box<dyn Worker>, Arc<LaneStats>)> {
-    let (lanes, stats) = start(me, lanes, prepare, &ProbeCheck::default(), outputs)?;
-    Ok((Box::new(lanes), stats))
+) -> io::Result<(Lanes, Arc<LaneStats>)> {
+    start(me, lanes, prepare, &ProbeCheck::default(), outputs)
 }
 
 fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
@@ -140,6 +116,7 @@ fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
         me,
         count: lanes,
         latest: None,
+        workshop: None,
         place: places[0].clone(),
         mailbox: Lease(mailbox.clone()),
         outputs: outputs.downgrade(),
@@ -245,6 +222,7 @@ pub struct Lanes {
     pub(crate) me: ValidatorId,
     count: LaneCount,
     latest: Option<Agenda>,
+    workshop: Option<Workshop>,
     pub(crate) place: Place,
     mailbox: Lease,
     /// Weak, since the channel must close with the lanes.
@@ -253,6 +231,24 @@ pub struct Lanes {
 }
 
 impl Lanes {
+    #[must_use]
+    pub fn of_release(self, executor: ExecutorVersion) -> Self {
+        self.stats.name_executor(executor);
+        self
+    }
+
+    /// Without one, they pass on every block that names code.
+    #[must_use]
+    pub fn with_workshop(self, workshop: Workshop) -> Self {
+        self.place.equip(workshop.clone());
+        self.stats.include(workshop.clone());
+        Self { workshop: Some(workshop), ..self }
+    }
+
+    pub(crate) fn foresee(&self, ledger: &Ledger) {
+        self.workshop.iter().for_each(|workshop| workshop.foresee(ledger, self.me));
+    }
+
     pub(crate) fn post(&mut self, agenda: Agenda) {
         let agenda = Some(agenda);
         if agenda != self.latest {
@@ -266,9 +262,14 @@ impl Lanes {
 impl Worker for Lanes {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
         self.post(planner.agenda(ledger, self.me));
+        self.foresee(ledger);
     }
 
     fn lanes(&self) -> LaneCount {
         self.count
+    }
+
+    fn executor(&self) -> ExecutorVersion {
+        self.stats.executor()
     }
 }

@@ -1,6 +1,6 @@
 //! The built-in computation: a chain of integer steps, each of which needs the one before.
 
-use crate::{CHUNKS, Clock, Executor, LocalError, stopwatch::time_chunks};
+use crate::{CHUNKS, Clock, Executor, LocalError, Parts, stopwatch::time_chunks};
 use lattice_protocol::{Block, Digest, HexBytes};
 use std::{hint::black_box, time::Duration};
 
@@ -47,6 +47,8 @@ impl Chain {
 impl Executor for Workload {
     type Run = Chain;
     const EVEN_UNITS: bool = true;
+    /// It has no state, so any parent will do.
+    const TAKES: Parts = Parts::PARENT;
 
     fn begin(&mut self, block: &Block) -> Result<Chain, LocalError> {
         Ok(Chain::new(&block.salt))

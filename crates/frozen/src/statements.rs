@@ -2,7 +2,7 @@
 //! them. Blocks had this form from protocol 1 on.
 
 use lattice_protocol::{
-    Approval, Arrival, BlockReading, BlockRef, Custody, Digest, Hello, HexBytes, Lanes, Motion,
+    Approval, Arrival, BlockReading, BlockRef, Custody, Digest, Hello, HexBytes, LaneCount, Motion,
     Proposal, Report, Signed, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,13 @@ pub(crate) struct Pass {
     pub validator: ValidatorId,
     pub block: BlockRef,
     pub cause: PassCause,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lanes {
+    pub validator: ValidatorId,
+    pub seen_us: u64,
+    pub count: LaneCount,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -13,8 +13,9 @@ use std::collections::{BTreeMap, HashMap};
 /// In any network. It fits a proposal, and a page of history beside the shorter batches before it.
 pub const MAX_BODY_BYTES: usize = 768 << 10;
 /// A block without parts, whose numbers are the largest.
-const LONGEST_ENTRY_BYTES: usize = 148;
+const LONGEST_ENTRY_BYTES: usize = 149;
 const LONGEST_PARENT_BYTES: usize = 69;
+const LONGEST_CODE_BYTES: usize = 37;
 /// The most petitions, the beacon and the skipped validators.
 const MOST_OTHER_BYTES: usize = 32 << 10;
 /// A line of a sheet whose numbers are the largest, and its block in the table.
@@ -246,9 +247,15 @@ impl Body {
 
     /// So a batch's bytes are bounded by its entries, and those by the shards and the validators.
     pub fn is_padded(&self) -> bool {
-        let is_linked = |it: &&Entry| matches!(it, Entry::Block(it) if it.message.parent.is_some());
+        let parts_bytes = |entry: &Entry| match entry {
+            Entry::Block(Signed { message, .. }) => {
+                message.parent.map_or(0, |_| LONGEST_PARENT_BYTES)
+                    + message.code.map_or(0, |_| LONGEST_CODE_BYTES)
+            }
+            _ => 0,
+        };
         let needed = self.signatures() * LONGEST_ENTRY_BYTES
-            + self.entries.iter().filter(is_linked).count() * LONGEST_PARENT_BYTES
+            + self.entries.iter().map(parts_bytes).sum::<usize>()
             + self.vouches() * LONGEST_LINE_BYTES;
         self.encoded_bytes > needed + MOST_OTHER_BYTES
     }

@@ -13,6 +13,7 @@ fn entry(validator: u16) -> ValidatorEntry {
         validator,
         stake: if is_ruined { 0 } else { INITIAL_STAKE / 10 * (10 - u64::from(is_fined)) },
         lanes: Default::default(),
+        executor: if is_one_in(7) { "1.4.0" } else { "1.5.0" }.parse().expect("it is plain"),
         slashes: u32::from(is_ruined) + u32::from(is_fined),
         ratio_ppm: Some(450_000 + u32::from(validator) * 7919 % 1800 * 1000),
         benched: is_ruined || is_one_in(50),

@@ -80,7 +80,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let (seen_us, count) = (0, 10.try_into()?);
                 let hello = Hello { validator, seen_us, probe_ns: 1_000_000 };
                 alone.push((validator, Entry::Hello(secret.sign(network, hello))));
-                let lanes = Lanes { validator, seen_us, count };
+                let lanes = Lanes { validator, seen_us, count, executor: <_>::default() };
                 alone.push((validator, Entry::Lanes(secret.sign(network, lanes))));
             }
         }

@@ -1,11 +1,13 @@
 //! All that a producer signs about a block: the [`Block`], and the optional parts that follow it.
 
-use crate::{Block, BlockRef, Digest, HexBytes, Signed, Statement};
+use crate::{Block, BlockRef, Content, Digest, HexBytes, Signed, Statement};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
 
 const PARENT_TAG: u8 = 1;
+/// The tag between them is kept for a block's data.
+const CODE_TAG: u8 = 3;
 
 /// A block as its child names it, and as its shard's head is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -83,6 +85,10 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub parent: Option<Parent>,
+    /// The code that it runs, which validators prepare outside its time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub code: Option<Content>,
 }
 
 impl Manifest {
@@ -111,6 +117,10 @@ impl Manifest {
             [PARENT_TAG, part @ ..] => Parent::read(part).map(|(it, rest)| (Some(it), rest))?,
             rest => (None, rest),
         };
+        let (code, rest) = match rest {
+            [CODE_TAG, part @ ..] => Content::read(part).map(|(it, rest)| (Some(it), rest))?,
+            rest => (None, rest),
+        };
         rest.is_empty().then_some(Self {
             shard: u16::from_be_bytes(shard),
             slot: u32::from_be_bytes(slot),
@@ -118,13 +128,14 @@ impl Manifest {
             salt: HexBytes(salt),
             result: HexBytes(result),
             parent,
+            code,
         })
     }
 }
 
 impl From<Block> for Manifest {
     fn from(Block { shard, slot, units, salt, result }: Block) -> Self {
-        Self { shard, slot, units, salt, result, parent: None }
+        Self { shard, slot, units, salt, result, parent: None, code: None }
     }
 }
 
@@ -144,6 +155,10 @@ impl Statement for Manifest {
             bytes.push(PARENT_TAG);
             bytes.extend(parent.to_bytes());
         }
+        if let Some(code) = self.code {
+            bytes.push(CODE_TAG);
+            bytes.extend(code.to_bytes());
+        }
         bytes
     }
 }
@@ -153,7 +168,7 @@ impl Serialize for Manifest {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         match out.is_human_readable() {
             true => Self::serialize(self, out),
-            false => (self.block(), self.parent).serialize(out),
+            false => (self.block(), self.parent, self.code).serialize(out),
         }
     }
 }
@@ -163,7 +178,7 @@ impl<'de> Deserialize<'de> for Manifest {
         if input.is_human_readable() {
             return Self::deserialize(input);
         }
-        let (block, parent) = <(Block, _)>::deserialize(input)?;
-        Ok(Self { parent, ..block.into() })
+        let (block, parent, code) = <(Block, _, _)>::deserialize(input)?;
+        Ok(Self { parent, code, ..block.into() })
     }
 }

@@ -4,6 +4,7 @@ mod ballast;
 mod executions;
 mod hardware;
 mod load;
+mod own;
 #[cfg(test)]
 mod tests;
 
@@ -11,9 +12,10 @@ pub use ballast::Sizing;
 pub use executions::{ExecutionLog, Executions};
 pub use hardware::{Corruption, Hardware, TEST_SHARD};
 pub use load::Load;
+pub use own::{OwnExecutor, OwnMachine};
 
 use ballast::Ballast;
-use lattice_execution::{CpuShare, Executor, LocalError, Stopwatch};
+use lattice_execution::{CpuShare, Executor, LocalError, Parts, Stopwatch};
 use lattice_protocol::{Block, HexBytes};
 use std::time::Duration;
 
@@ -66,6 +68,7 @@ impl<L: Load, C: Clock> Machine<L, C> {
 impl<L: Load, C: Clock> Executor for Machine<L, C> {
     type Run = Run<L::Run>;
     const EVEN_UNITS: bool = L::EVEN_UNITS;
+    const TAKES: Parts = L::TAKES;
 
     fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
         let (run, bias) = (self.load.begin(block)?, self.hardware.draw_run_bias(block)?);

@@ -5,6 +5,7 @@ mod chains;
 mod lines;
 mod links;
 mod machines;
+mod supplied;
 #[cfg(test)]
 mod tests;
 
@@ -51,9 +52,14 @@ impl Plan {
         groups.append(&mut lines::fill_sites(&scenario));
         let lines = PlannedLines::new(&scenario, &groups);
         let machines = machines::plan(&scenario, &slowness, &groups);
-        let (blocks, spared_by_censors) = (blocks::plan(&scenario), Vec::new());
-        let parents = chains::parents(&scenario, &blocks);
-        Self { scenario, groups, machines, lines, blocks, parents, spared_by_censors }
+        let (blocks, parents) = if scenario.supplied.is_empty() {
+            let blocks = blocks::plan(&scenario);
+            let parents = chains::parents(&scenario, &blocks);
+            (blocks, parents)
+        } else {
+            (supplied::plan(&scenario), supplied::parents(&scenario))
+        };
+        Self { scenario, groups, machines, lines, blocks, parents, spared_by_censors: Vec::new() }
     }
 
     pub fn rules(&self) -> &Rules {
@@ -102,8 +108,13 @@ impl Plan {
         blocks
     }
 
-    /// A note for the user, if the scenario calls for more bad blocks than there are slots.
+    /// A note for the user, if the scenario calls for more blocks than there are slots.
     pub fn shortfall(&self) -> Option<String> {
+        if let all @ 1.. = self.scenario.supplied.len() {
+            let sent = self.blocks.len();
+            return (sent < all)
+                .then(|| format!("the scenario has time for only {sent} of the {all} blocks"));
+        }
         let orders = self.scenario.events.iter().filter_map(|e| Order::of(&self.scenario, e));
         let wanted: usize = orders.map(|order| order.count).sum();
         let placed = self.blocks.iter().filter(|block| block.truth != Truth::Good).count();

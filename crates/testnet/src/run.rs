@@ -12,6 +12,7 @@ mod session;
 use crate::{
     client::Observer,
     clock::ScenarioClock,
+    machine::OwnExecutor,
     outcome,
     plan::Plan,
     records::{Cluster, HostFigures, Records, files},
@@ -27,7 +28,7 @@ use lattice_protocol::Genesis;
 use layout::{Host, Layout};
 use rendezvous::{Announcer, Ending, Follower};
 use session::Session;
-use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
+use std::{ffi::OsString, path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
 
 const EXAMPLES: &str = "\
@@ -35,6 +36,7 @@ Examples:
   lattice run                                    The small built-in scenario
   lattice run steady --out runs/steady           900 processes; needs about 32 cores
   lattice run chaos --validators 60              The same faults on a smaller network
+  lattice run my.toml --blocks blocks.jsonl      A chain's own blocks, on this program's executor
   lattice run my.toml --hosts a,b,c --host b     On each of three machines, naming itself
 
 Exit codes: 0 if promises P1 to P7 held, 1 if one broke, 2 for bad input, 3 if the network did
@@ -48,6 +50,9 @@ const FOLLOWER_PATIENCE: Duration = Duration::from_secs(150);
 pub struct Args {
     #[command(flatten)]
     scenario: ScenarioArgs,
+    /// Run these blocks on this program's executor: lines of {"block": …, "truth": "good", "invalid" or "slow"}
+    #[arg(long, value_name = "FILE", conflicts_with = "cpu_share")]
+    pub blocks: Option<PathBuf>,
     /// The folder for records and logs [default: a new temporary one]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -82,16 +87,21 @@ struct Site {
     layout: Layout,
     folders: Folders,
     args: Args,
+    /// For the program's own executor: this machine's probe time, and what its validators must be told.
+    own_probe_ns: Option<u32>,
+    own_arguments: Vec<OsString>,
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
-    let plan = Arc::new(args.scenario.plan()?);
+pub fn run(args: Args, own: &dyn OwnExecutor) -> Result<ExitCode> {
+    let plan = Arc::new(args.scenario.plan_with(args.blocks.as_deref())?);
+    let own_probe_ns = args.blocks.is_some().then(|| own.probe_ns()).transpose()?;
     let layout = match &args.host {
         Some(host) => Layout::across(&args.hosts, host, plan.rules().validators)?,
         None => Layout::on_loopback(plan.rules().validators)?,
     };
     let share = match args.cpu_share {
         Some(share) => share,
+        None if args.blocks.is_some() => CpuShare::FULL,
         None => {
             capacity::Machine::this()?.share_for(layout.most_on_one_host(), plan.most_lanes())?
         }
@@ -102,7 +112,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         None => tempfile::Builder::new().prefix("lattice-run-").tempdir()?.keep(),
     };
     let folders = Folders::lock(&out, args.data.as_deref(), plan.rules().validators)?;
-    let site = Site { plan, layout, folders, args };
+    let site = Site { plan, layout, folders, args, own_probe_ns, own_arguments: own.arguments() };
     // The fleet blocks its thread at times, so the client, which keeps time, gets others.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -199,7 +209,9 @@ impl Site {
             Some(session) => session,
             None => {
                 let scenario = &self.plan.scenario;
-                self.begin(Session::new(self.layout.digest(scenario), share, scenario))?
+                let session = Session::new(self.layout.digest(scenario), share, scenario);
+                let reference_probe_ns = self.own_probe_ns.or(session.reference_probe_ns);
+                self.begin(Session { reference_probe_ns, ..session })?
             }
         };
         let (clock, validators) = (self.clock(), self.plan.rules().validators);

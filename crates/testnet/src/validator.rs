@@ -19,7 +19,7 @@ pub use socket::FaultySocket;
 use crate::{
     clock::ScenarioClock,
     conduct,
-    machine::ExecutionLog,
+    machine::{ExecutionLog, OwnExecutor},
     plan::Plan,
     records::{SharedLog, files},
     trace::Trace,
@@ -49,7 +49,7 @@ pub struct Args {
     #[arg(long)]
     pub(crate) validator: ValidatorId,
     #[arg(long)]
-    pub(crate) data: PathBuf,
+    pub data: PathBuf,
     /// For both UDP and HTTP
     #[arg(long)]
     pub(crate) listen: SocketAddr,
@@ -82,7 +82,7 @@ fn die_with_supervisor() -> Result<()> {
     Ok(())
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: Args, own: &dyn OwnExecutor) -> Result<ExitCode> {
     die_with_supervisor()?;
     let (me, plan) = (args.validator, Arc::new(Plan::new(files::read_scenario(&args.run)?)));
     ensure!(me < plan.rules().validators, "the scenario has no validator {me}");
@@ -101,10 +101,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (sender, outputs) = tokio::sync::mpsc::channel(OUTPUT_QUEUE);
         let share = CpuShare::new(args.cpu_share)?;
         let clock = clock.without_io();
-        let logs = (ExecutionLog::open(&args.run, me)?, Trace::open(&args.run, plan.clone(), me)?);
+        let (log, trace) =
+            (ExecutionLog::open(&args.run, me)?, Trace::open(&args.run, plan.clone(), me)?);
         let backers = conduct::Backers::sharing(&args.run)?;
-        let (worker, lane) =
-            conduct::spawn(plan.clone(), me, share, clock.clone(), sender, logs, backers)?;
+        let cast = conduct::Cast {
+            plan: plan.clone(),
+            me,
+            clock: clock.clone(),
+            outputs: sender,
+            log,
+            trace,
+            backers,
+        };
+        let (worker, lane) = cast.spawn(share, own)?;
         let committee = Arc::new(Committee::new(genesis)?);
         let liar = ScriptedLiar::new(plan.clone(), &committee, me, clock.clone());
         let keys = liar.as_ref().map_or(SeatKeys::new(plan.scenario.seed, me), ScriptedLiar::keys);

@@ -3,6 +3,7 @@
 mod causes;
 mod changes;
 mod event;
+mod executors;
 mod progress;
 mod receipt;
 mod shards;
@@ -19,6 +20,7 @@ pub use changes::{
     rule_values,
 };
 pub use event::{AlarmRaised, DisputeOpened, Event};
+pub use executors::{ExecutorStatus, count_executors};
 pub use lattice_ledger::{
     BenchCause, bench_cause, benchings, may_be_unnoted, opener, uncertain_benchings,
 };

@@ -2,7 +2,9 @@
 
 use super::Holder;
 use lattice_ledger::{AlarmRecord, Ledger, Offence, OffenceKind, PATIENCE_US, Vote};
-use lattice_protocol::{Digest, Finding, LaneCount, Role, Side, ValidatorId, Verdict, Work};
+use lattice_protocol::{
+    Digest, ExecutorVersion, Finding, LaneCount, Role, Side, ValidatorId, Verdict, Work,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
@@ -22,6 +24,10 @@ pub struct ValidatorEntry {
     #[serde(default)]
     #[schema(value_type = u8, minimum = 1, maximum = 64)]
     pub lanes: LaneCount,
+    /// The version of the chain's executor that it says it runs. Empty if it has named none.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub executor: ExecutorVersion,
     /// The machine's slowness against the reference machine, in millionths. Null until it is known.
     pub ratio_ppm: Option<u32>,
     /// May neither back a block nor open a dispute, for being slashed or contradicted.
@@ -209,6 +215,7 @@ impl ValidatorEntry {
             stake: state.stake,
             slashes: state.slashes,
             lanes: state.lanes.count,
+            executor: ledger.executor(validator),
             ratio_ppm: ledger.ratio_ppm(validator),
             benched: state.benched.is_some(),
             benched_until_us: state.benched_until_us(),

@@ -1,5 +1,6 @@
 //! What a node says about itself.
 
+use super::ExecutorStatus;
 use crate::following::UpstreamStatus;
 use bytesize::ByteSize;
 use lattice_execution::LaneFigures;
@@ -65,6 +66,9 @@ pub struct Status {
     pub history: Option<Digest>,
     /// The version of this build.
     pub version: String,
+    /// The chain's executor, here and on the other validators.
+    #[serde(default)]
+    pub executor: ExecutorStatus,
     /// Those in force.
     pub rules: Rules,
     /// How many handovers have changed the seats, keys or rules since the genesis.
@@ -125,7 +129,8 @@ pub struct Status {
     /// `crashes`, with the `last_crash`. It counts `readings` and `guarded` reports, and those of the latter
     /// whose ratio was `corrected`. Of `busy_us`, `check_us` went to checks; `cpu_ns` includes probes.
     /// It counts blocks whose data was `fetched`, in `fetch_us` together, and `fetch_errors`.
-    /// `fault`, `queue_depth`, `awaiting_data`, `ratio_ppm` and `probe_ns` are as they are now.
+    /// It counts codes `prepared`, the `prepare_us` of all tries, and `prepare_errors`.
+    /// `fault`, `queue_depth`, `awaiting_data`, `prepared_bytes`, `ratio_ppm` and `probe_ns` are as they are now.
     #[schema(value_type = Object)]
     pub lane: LaneFigures,
     pub process: ProcessStatus,

@@ -75,6 +75,7 @@ impl Status {
             self.roster_trouble(),
             self.switch.as_ref().filter(|it| it.leaves_it_behind()).map(<_>::to_string),
             self.refused_program.clone(),
+            self.executor.warning(self.lane.fault),
             self.lane.fault.map(|fault| format!("the lane is withholding reports: {fault}")),
             self.lane
                 .last_crash

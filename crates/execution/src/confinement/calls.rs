@@ -31,6 +31,8 @@ const WITH_ANY_ARGUMENTS: &[c_long] = &[
     // What is open. Only the line, the output, and its own pipes and memory are open for writing.
     SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_getdents64, SYS_lseek,
     SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_close, SYS_dup, SYS_dup3, SYS_flock,
+    // The node sends sealed files along the line, which is its only socket.
+    SYS_recvmsg,
     // Facts, none of which is a file's contents.
     SYS_fstat, SYS_newfstatat, SYS_statx, SYS_fstatfs, SYS_statfs, SYS_faccessat, SYS_readlinkat,
     SYS_getcwd, SYS_getpid, SYS_getppid, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid,

@@ -1,7 +1,7 @@
 //! Whether a [`DataSource`] brings the data that it says it has brought, and lets go of it.
 
 use super::{Breach, Outcome, breach, calls::Calls, lane::death};
-use crate::{DataSource, LocalError, Meter, data::LONGEST_FETCH};
+use crate::{DataSource, Input, LocalError, Meter, data::LONGEST_FETCH};
 use lattice_protocol::{Block, Digest};
 use std::{
     future::poll_fn,
@@ -39,25 +39,31 @@ impl<'a, S: DataSource> Fetching<'a, S> {
         })
     }
 
-    pub fn check_fetch(&mut self, lane: &mut impl Meter, block: Option<Block>) -> Outcome {
+    pub fn check_fetch(&mut self, lane: &mut impl Meter, input: Option<&Input>) -> Outcome {
         let salt = Digest::of(&[b"the hash of no block's data"]);
-        let unknown =
-            Block { shard: block.map_or(0, |it| it.shard), slot: 0, units: 1, salt, result: salt };
+        let unknown = Block {
+            shard: input.map_or(0, |it| it.manifest.shard),
+            slot: 0,
+            units: 1,
+            salt,
+            result: salt,
+        };
         if self.fetch(&unknown, WAIT_FOR_NOTHING).is_ok() {
-            self.begin(lane, &unknown)?;
+            self.begin(lane, &unknown.into())?;
         }
-        let Some(block) = block else {
+        let Some(input) = input else {
             return Ok(
                 "it claims no data that it lacks; give --salt and --units to fetch a block".into()
             );
         };
-        let (was_here, began) = (self.begin(lane, &block).is_ok(), Instant::now());
+        let block = input.block();
+        let (was_here, began) = (self.begin(lane, input).is_ok(), Instant::now());
         self.fetch(&block, LONGEST_FETCH).or_else(|error| {
             let remedy = "Check the source's settings, and that the producer of --shard serves this block. Its first validators know of no holder.";
             breach(format!("`fetch` failed: {error}"), remedy)
         })?;
         let time = began.elapsed();
-        self.begin(lane, &block)?;
+        self.begin(lane, input)?;
         self.brought = (!was_here).then_some(block.salt);
         self.fetch(&block, LONGEST_FETCH).or_else(|error| {
             let remedy = "Return `Ok` if the data is there already, as it is after a restart.";
@@ -99,8 +105,8 @@ impl<'a, S: DataSource> Fetching<'a, S> {
         })
     }
 
-    fn begin(&self, lane: &mut impl Meter, block: &Block) -> Result<(), Breach> {
-        lane.begin(block).map(drop).or_else(|error| {
+    fn begin(&self, lane: &mut impl Meter, input: &Input) -> Result<(), Breach> {
+        lane.begin(input).map(drop).or_else(|error| {
             death(lane).map_or(Ok(()), Err)?;
             let remedy = "Return `Ok` only once the data matches the salt, and is stored where `begin` finds it.";
             breach(format!("`fetch` returned `Ok`, but `begin` then failed: {error}"), remedy)

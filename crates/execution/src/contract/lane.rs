@@ -5,7 +5,7 @@ use super::{
     Breach, breach,
     runs::{LONGEST_RUN, TOO_LONG, failed},
 };
-use crate::{LocalError, Meter, Slice, execution::SLICE_US, stopwatch::other_than};
+use crate::{Input, LocalError, Meter, Slice, execution::SLICE_US, stopwatch::other_than};
 use lattice_protocol::{Block, Digest};
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ const MADE_UP_RUN: Duration = Duration::from_millis(40);
 pub const DEADLY: &str = "Never exit, panic or wait, do only what a call asks for, and stay within `MEMORY_LIMIT`. Return `Err` for a fault of the machine, and `RunState::Invalid` for one of the block.";
 
 /// `None` if the block is invalid.
-pub fn result(lane: &mut impl Meter, block: &Block) -> Result<Option<Digest>, Breach> {
-    match run(lane, block, LONGEST_RUN)?.result {
-        Some(result) => Ok(Some(result).filter(|&it| it != other_than(block.result))),
+pub fn result(lane: &mut impl Meter, input: &Input) -> Result<Option<Digest>, Breach> {
+    match run(lane, input, LONGEST_RUN)?.result {
+        Some(result) => Ok(Some(result).filter(|&it| it != other_than(input.block().result))),
         None => breach(format!("a run had not ended after {LONGEST_RUN:?}"), TOO_LONG),
     }
 }
@@ -23,12 +23,12 @@ pub fn result(lane: &mut impl Meter, block: &Block) -> Result<Option<Digest>, Br
 pub fn made_up_block(lane: &mut impl Meter) -> Result<Block, Breach> {
     let (salt, result) = Default::default();
     let endless = Block { shard: 0, slot: 0, units: u64::MAX, salt, result };
-    Ok(Block { units: run(lane, &endless, MADE_UP_RUN)?.units_done.max(1), ..endless })
+    Ok(Block { units: run(lane, &endless.into(), MADE_UP_RUN)?.units_done.max(1), ..endless })
 }
 
 /// Returns its last slice.
-fn run(lane: &mut impl Meter, block: &Block, limit: Duration) -> Result<Slice, Breach> {
-    let mut run = lane.begin(block).map_err(|error| explain(lane, "begin", error))?;
+fn run(lane: &mut impl Meter, input: &Input, limit: Duration) -> Result<Slice, Breach> {
+    let mut run = lane.begin(input).map_err(|error| explain(lane, "begin", error))?;
     let mut spent = Duration::ZERO;
     loop {
         let slice =

@@ -4,17 +4,18 @@
 mod calls;
 mod fetching;
 mod lane;
+mod preparation;
 mod probe;
 mod runs;
 mod timing;
 
 use crate::{
-    Confinement, CpuShare, Executor, Isolated, Meter, Stopwatch, answer_once, ask_once,
+    Confinement, CpuShare, Executor, Isolated, Meter, Preparer, Stopwatch, answer_once, ask_once,
     panics::caught,
 };
 use calls::Calls;
 use fetching::Fetching;
-use lattice_protocol::Block;
+use lattice_protocol::Manifest;
 use runs::{Sample, Subject};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -39,6 +40,7 @@ const LONGEST_OPENING: Duration = Duration::from_secs(20);
 #[serde(rename_all = "kebab-case")]
 pub enum Check {
     Start,
+    Prepare,
     Fetch,
     Results,
     Calls,
@@ -96,13 +98,16 @@ impl Checked {
 pub fn check_contract<E: Executor>(
     executor: impl Fn() -> E,
     workers: Option<(impl Fn() -> Command + Send + 'static, Command)>,
-    block: Option<Block>,
+    preparer: Preparer,
+    block: Option<Manifest>,
 ) -> io::Result<Vec<Checked>> {
     let Some((worker, checker)) = workers else {
         let (lane, executors) =
             (Stopwatch::new(executor(), CpuShare::FULL), [executor(), executor()]);
         return watch(move |calls, tell| {
-            check_all::<E>(lane, block, calls, tell, |it| check_runs(executors, it, calls, tell));
+            check_all::<E>(lane, &preparer, block, calls, tell, |it| {
+                check_runs(executors, it, calls, tell)
+            });
         });
     };
     let began = Instant::now();
@@ -112,7 +117,7 @@ pub fn check_contract<E: Executor>(
     };
     let start = Checked::new(Check::Start, check_start(began.elapsed()));
     let others = watch(move |calls, tell| {
-        check_all::<E>(lane, block, calls, tell, |samples| {
+        check_all::<E>(lane, &preparer, block, calls, tell, |samples| {
             let checks = ask_once(checker, &samples);
             checks.unwrap_or_else(|error| vec![Checked::deadly(error)]).into_iter().for_each(tell);
         });
@@ -176,12 +181,21 @@ fn watch(
 
 fn check_all<E: Executor>(
     mut lane: impl Meter,
-    block: Option<Block>,
+    preparer: &Preparer,
+    block: Option<Manifest>,
     calls: &Calls,
     tell: &dyn Fn(Checked),
     check_runs: impl FnOnce(Vec<Sample>),
 ) {
     let tell = |check, outcome| tell(Checked::new(check, outcome));
+    let block = match block.map(|it| preparation::check::<E>(preparer, it)).transpose() {
+        Ok(given) => {
+            let (input, found) = given.unzip();
+            found.flatten().into_iter().for_each(|found| tell(Check::Prepare, Ok(found)));
+            input
+        }
+        Err(breach) => return tell(Check::Prepare, Err(breach)),
+    };
     lane.limit_calls(calls::HANG.as_micros() as u64);
     let began = Instant::now();
     let mut fetching = match Fetching::open(E::data_source(), calls) {
@@ -191,7 +205,7 @@ fn check_all<E: Executor>(
     if let Err(breach) = check_opening(began.elapsed()) {
         tell(Check::Start, Err(breach));
     }
-    let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block));
+    let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block.as_ref()));
     let has_data = !matches!(fetched, Some(Err(_)));
     fetched.into_iter().for_each(|outcome| tell(Check::Fetch, outcome));
     match has_data.then(|| Sample::all(&mut lane, block)) {
@@ -219,6 +233,6 @@ fn check_runs<E: Executor>(
     tell(Check::Results, runs::check_results(&subjects));
     tell(Check::Calls, runs::check_calls(&subjects));
     let probe = probe::check(&mut executor, &mut another, calls);
-    tell(Check::Timing, timing::check(another, &subjects[0].block, calls));
+    tell(Check::Timing, timing::check(another, &subjects[0].input, calls));
     tell(Check::Probe, probe);
 }

@@ -5,8 +5,8 @@ use super::{
     calls::{Calls, Spent},
     lane,
 };
-use crate::{Executor, LocalError, Meter, RunState};
-use lattice_protocol::{Block, Digest};
+use crate::{Executor, Input, LocalError, Meter, RunState};
+use lattice_protocol::{Digest, Manifest};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -32,7 +32,7 @@ const PARTS: u64 = 64;
 /// A block that a lane has run.
 #[derive(Serialize, Deserialize)]
 pub struct Sample {
-    block: Block,
+    manifest: Manifest,
     name: String,
     is_test: bool,
     /// `None` stands for an invalid block.
@@ -41,7 +41,7 @@ pub struct Sample {
 
 /// A block, and what became of its runs.
 pub struct Subject {
-    pub block: Block,
+    pub input: Input,
     name: String,
     /// How each was found. `None` stands for an invalid block.
     results: Vec<(&'static str, Option<Digest>)>,
@@ -85,12 +85,13 @@ pub fn failed(method: &str, error: LocalError) -> Breach {
 }
 
 impl<'a, E: Executor> Trial<'a, E> {
-    fn begin(executor: &mut E, block: &Block, calls: &'a Calls) -> Result<Self, Breach> {
-        let (run, spent) = calls.make("begin", || executor.begin(block));
+    fn begin(executor: &mut E, input: &Input, calls: &'a Calls) -> Result<Self, Breach> {
+        let (run, spent) = calls.make("begin", || executor.begin_with(input));
         let run = run.map_err(|error| failed("begin", error))?;
         let mut lengths = Lengths::default();
         lengths.note("begin", spent.computing);
-        let mut trial = Self { calls, run, units_left: block.units, advances: 0, spent, lengths };
+        let mut trial =
+            Self { calls, run, units_left: input.block().units, advances: 0, spent, lengths };
         while executor.state(&trial.run) == RunState::Running
             && !trial.call("load", None, |run| executor.load(run))?
         {}
@@ -175,7 +176,7 @@ impl<'a, E: Executor> Trial<'a, E> {
 /// slowest part of the run ever finer. `None` once that part is too short to hold one.
 fn dear_unit<E: Executor>(
     executor: &mut E,
-    block: &Block,
+    input: &Input,
     units: u64,
     calls: &Calls,
 ) -> Result<Option<Duration>, Breach> {
@@ -183,7 +184,7 @@ fn dear_unit<E: Executor>(
     while !span.is_empty() {
         let step = (span.end - span.start).div_ceil(PARTS);
         let run =
-            |_| Trial::begin(executor, block, calls)?.time_steps(executor, &span, step, units);
+            |_| Trial::begin(executor, input, calls)?.time_steps(executor, &span, step, units);
         let runs = (0..TIMED_RUNS).map(run).collect::<Result<Vec<_>, _>>()?;
         let lengths = runs.into_iter().reduce(Lengths::least).unwrap_or_default();
         let ((time, _), start) =
@@ -198,14 +199,24 @@ fn dear_unit<E: Executor>(
 
 impl Sample {
     /// There is at least one, and the given block comes first.
-    pub fn all(lane: &mut impl Meter, given: Option<Block>) -> Result<Vec<Self>, Breach> {
-        let test = lane.test_block();
-        let made_up = given.or(test).is_none().then(|| lane::made_up_block(lane)).transpose()?;
-        let blocks =
-            [("the given block", given), ("the test block", test), ("a made-up block", made_up)];
-        let run = |(name, block): (&str, _)| {
-            let lanes_result = lane::result(lane, &block)?;
-            Ok(Self { block, name: name.into(), is_test: Some(block) == test, lanes_result })
+    pub fn all(lane: &mut impl Meter, given: Option<Input>) -> Result<Vec<Self>, Breach> {
+        let test = lane.test_block().map(Input::from);
+        let test_manifest = test.as_ref().map(|it| it.manifest);
+        let made_up =
+            (given.is_none() && test.is_none()).then(|| lane::made_up_block(lane)).transpose()?;
+        let blocks = [
+            ("the given block", given),
+            ("the test block", test),
+            ("a made-up block", made_up.map(Input::from)),
+        ];
+        let run = |(name, input): (&str, Input)| {
+            let (manifest, lanes_result) = (input.manifest, lane::result(lane, &input)?);
+            Ok(Self {
+                manifest,
+                name: name.into(),
+                is_test: Some(manifest) == test_manifest,
+                lanes_result,
+            })
         };
         blocks.into_iter().filter_map(|(name, block)| Some((name, block?))).map(run).collect()
     }
@@ -213,11 +224,13 @@ impl Sample {
 
 impl Subject {
     pub fn run<E: Executor>(
-        Sample { block, name, is_test, lanes_result }: Sample,
+        Sample { manifest, name, is_test, lanes_result }: Sample,
         executor: &mut E,
         calls: &Calls,
     ) -> Result<Self, Breach> {
-        let begin = |executor: &mut E| Trial::begin(executor, &block, calls);
+        let input =
+            Input::prepared_here::<E>(manifest).map_err(|error| failed("prepare", error))?;
+        let begin = |executor: &mut E| Trial::begin(executor, &input, calls);
         let mut first = begin(executor)?;
         let units = first.explore(executor)?;
         let (result, lengths) = first.finish(executor, COARSELY, units)?;
@@ -244,10 +257,10 @@ impl Subject {
             ));
         }
         results.push(("on a lane, which has another executor", lanes_result));
-        results.extend(is_test.then_some(("by its own claim", Some(block.result))));
+        results.extend(is_test.then_some(("by its own claim", Some(manifest.result))));
         let mut lengths = timed.into_iter().reduce(Lengths::least).expect("some runs are timed");
-        dear_unit(executor, &block, units, calls)?.inspect(|&time| lengths.note("advance", time));
-        Ok(Self { block, name, results, lengths })
+        dear_unit(executor, &input, units, calls)?.inspect(|&time| lengths.note("advance", time));
+        Ok(Self { input, name, results, lengths })
     }
 }
 
@@ -288,7 +301,7 @@ fn judge_calls(calls: impl Iterator<Item = (Duration, &'static str)>) -> Outcome
         );
         return breach(
             found,
-            "Spread that work over many calls of `load` or `advance`. A lane can stop only between calls.",
+            "Spread that work over many calls of `load` or `advance`, and compile in `prepare`. A lane can stop only between calls.",
         );
     }
     Ok(format!(

@@ -6,12 +6,11 @@ use super::{
     runs::failed,
 };
 use crate::{
-    Clock, CpuShare, Executor, Meter, Stopwatch,
+    Clock, CpuShare, Executor, Input, Meter, Stopwatch,
     execution::SLICE_US,
     noise::{Stretch, calm_share},
     timesheet::BURST,
 };
-use lattice_protocol::Block;
 use std::time::Duration;
 
 /// Sleep is only sampled, and noise must have a chance to spare one run.
@@ -22,11 +21,11 @@ const MOST_ASLEEP: f64 = 1.0 / 3.0;
 /// Noise leaves more than this of the calmest run.
 const LEAST_COUNTED: f64 = 0.7;
 
-pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome {
+pub fn check<E: Executor>(executor: E, input: &Input, calls: &Calls) -> Outcome {
     let mut stopwatch = Stopwatch::on(Clock::Process, executor, CpuShare::FULL);
     let (mut all, mut runs) = (Spent::default(), Vec::new());
     while all.whole() < LEAST_TIME || runs.len() < FEWEST_RUNS {
-        let (counted, spent) = time(&mut stopwatch, block, calls)?;
+        let (counted, spent) = time(&mut stopwatch, input, calls)?;
         all.add(spent);
         runs.push((counted, spent.computing));
     }
@@ -52,8 +51,8 @@ pub fn check<E: Executor>(executor: E, block: &Block, calls: &Calls) -> Outcome 
 }
 
 /// A run's time with all that looks like noise taken out, however much that is.
-fn time(meter: &mut impl Meter, block: &Block, calls: &Calls) -> Result<(Duration, Spent), Breach> {
-    let (run, mut spent) = calls.make("begin", || meter.begin(block));
+fn time(meter: &mut impl Meter, input: &Input, calls: &Calls) -> Result<(Duration, Spent), Breach> {
+    let (run, mut spent) = calls.make("begin", || meter.begin(input));
     let (mut run, mut stretches) = (run.map_err(|error| failed("begin", error))?, Vec::new());
     let (mut time, mut stepped) = (Duration::ZERO, Duration::ZERO);
     loop {

@@ -13,9 +13,12 @@ mod wire;
 
 pub use once::{answer_once, ask_once};
 pub use process::Death;
+pub(crate) use process::Process;
 pub use serve::serve;
 
-use crate::{LaneFigures, LocalError, Loss, Meter, ProbeCheck, Slice, child::START_LIMIT};
+use crate::{
+    Input, LaneFigures, LocalError, Loss, Meter, Parts, ProbeCheck, Slice, child::START_LIMIT,
+};
 use lattice_protocol::{Block, BlockRef, LaneCount};
 use serde::{Deserialize, Serialize};
 use starter::Starter;
@@ -28,6 +31,9 @@ use supervisor::{Supervisor, Ticket};
 
 /// Wrong settings show within this time. A node that has waited so long votes without its workers.
 const FIRST_START_AWAITED: Duration = Duration::from_secs(2);
+/// How often an idle lane looks whether its worker has ended, and whether a new one is ready.
+const IDLE_WORKERS_LOOK: Duration = Duration::from_millis(500);
+const STARTING_WORKERS_LOOK: Duration = Duration::from_millis(10);
 
 /// The block has crashed the executor twice or hung it in a short call, and will not be run here again. That may
 /// be this machine's fault, so it is a reason to pass and never to object.
@@ -120,11 +126,6 @@ impl Isolated {
         Self { check: Some(check), ..self }
     }
 
-    /// A lane's figures, with what only its workers can tell.
-    pub fn complete(&self, figures: LaneFigures) -> LaneFigures {
-        self.supervisor().complete(figures)
-    }
-
     fn supervisor(&self) -> MutexGuard<'_, Supervisor> {
         self.supervisor.lock().expect("nothing panics under this lock")
     }
@@ -139,6 +140,10 @@ impl Meter for Isolated {
 
     fn samples(&self) -> bool {
         true
+    }
+
+    fn takes(&self) -> Parts {
+        self.supervisor().takes
     }
 
     fn test_block(&mut self) -> Option<Block> {
@@ -157,6 +162,14 @@ impl Meter for Isolated {
     fn is_ready(&mut self) -> bool {
         let Some(check) = &self.check else { return self.supervisor().is_ready() };
         check.admits(&mut Self { supervisor: self.supervisor.clone(), check: None }) == Ok(true)
+    }
+
+    fn longest_rest(&self, is_ready: bool) -> Option<Duration> {
+        Some(if is_ready { IDLE_WORKERS_LOOK } else { STARTING_WORKERS_LOOK })
+    }
+
+    fn complete(&self, figures: LaneFigures) -> LaneFigures {
+        self.supervisor().complete(figures)
     }
 
     fn take_losses(&mut self) -> Vec<Loss> {
@@ -179,8 +192,8 @@ impl Meter for Isolated {
         self.supervisor().last_death.as_ref().map(ToString::to_string)
     }
 
-    fn begin(&mut self, block: &Block) -> Result<IsolatedRun, LocalError> {
-        let ticket = self.supervisor().begin(block)?;
+    fn begin(&mut self, input: &Input) -> Result<IsolatedRun, LocalError> {
+        let ticket = self.supervisor().begin(input)?;
         Ok(IsolatedRun { meter: self.clone(), ticket })
     }
 

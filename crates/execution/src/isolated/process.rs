@@ -11,8 +11,9 @@ use crate::{
     socket::PacketSocket,
 };
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
+    fs::File,
     io::{self, ErrorKind},
     os::unix::process::ExitStatusExt,
     process::Command,
@@ -84,9 +85,23 @@ impl Process {
         Ok(Self { child, line, cpu_ns: 0, spent: CallTime::default() })
     }
 
-    pub fn call(&mut self, request: &Request, limits: CallTime) -> Result<Reply, Death> {
-        self.line.send(request).map_err(|_| self.autopsy())?;
-        self.await_reply(limits)
+    pub fn call(
+        &mut self,
+        request: &Request,
+        file: Option<&File>,
+        limits: CallTime,
+    ) -> Result<Reply, Death> {
+        self.ask(request, file, limits).and_then(|answer| self.reply_in(answer))
+    }
+
+    pub fn ask<T: DeserializeOwned>(
+        &mut self,
+        question: &impl Serialize,
+        file: Option<&File>,
+        limits: CallTime,
+    ) -> Result<T, Death> {
+        self.line.send_with_file(question, file).map_err(|_| self.autopsy())?;
+        self.await_packet(limits)
     }
 
     /// `None` after a [`LOOK`] without a packet.
@@ -102,18 +117,23 @@ impl Process {
     }
 
     pub fn await_reply(&mut self, limits: CallTime) -> Result<Reply, Death> {
+        self.await_packet(limits).and_then(|answer| self.reply_in(answer))
+    }
+
+    fn reply_in(&mut self, (reply, cpu_ns): Answer) -> Result<Reply, Death> {
+        if let Reply::Panicked(detail) = reply {
+            return Err(Death { cause: Cause::Panic, has_computed: false, detail });
+        }
+        self.cpu_ns = cpu_ns;
+        Ok(reply)
+    }
+
+    fn await_packet<T: DeserializeOwned>(&mut self, limits: CallTime) -> Result<T, Death> {
         let mut first_look = None;
         self.spent = CallTime::default();
         loop {
-            match self.receive::<Answer>()? {
-                Some((Reply::Panicked(detail), _)) => {
-                    return Err(Death { cause: Cause::Panic, has_computed: false, detail });
-                }
-                Some((reply, cpu_ns)) => {
-                    self.cpu_ns = cpu_ns;
-                    return Ok(reply);
-                }
-                None => {}
+            if let Some(packet) = self.receive()? {
+                return Ok(packet);
             }
             let (pid, spent) = (self.child.id, &mut self.spent);
             let is_runnable = procfs::runnable_threads(pid).is_ok_and(|threads| threads > 0);
@@ -133,6 +153,11 @@ impl Process {
             };
             return Err(Death { cause, detail, has_computed });
         }
+    }
+
+    /// As the kernel counts it, or as the last look found it if the process is gone.
+    pub fn cpu_time(&self) -> Duration {
+        procfs::cpu_time(self.child.id).unwrap_or(Duration::from_nanos(self.cpu_ns))
     }
 
     pub fn data_bytes(&self) -> u64 {

@@ -9,11 +9,13 @@ use super::{
     wire::{Reply, Request, RunId},
 };
 use crate::{
-    Fault, LaneFigures, LocalError, Loss, Slice, child::START_LIMIT, confinement::UPGRADE_STEP,
+    Fault, Input, LaneFigures, LocalError, Loss, Parts, Sealed, Slice, child::START_LIMIT,
+    confinement::UPGRADE_STEP,
 };
 use lattice_protocol::{Block, BlockRef};
 use std::{
     collections::BTreeSet,
+    fs::File,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -72,6 +74,7 @@ pub struct Supervisor {
     pub is_patient: bool,
     pub limits: CallTime,
     pub test_block: Option<Block>,
+    pub takes: Parts,
     runs_begun: RunId,
     probe_ns: u32,
     /// A validator's lanes share them, since a lane without a worker leaves its blocks to the others.
@@ -94,6 +97,7 @@ impl Supervisor {
             is_patient: false,
             limits: FIRST_CALL_LIMIT.into(),
             test_block: None,
+            takes: Parts::NONE,
             runs_begun: 0,
             probe_ns: 0,
             suspects,
@@ -112,6 +116,7 @@ impl Supervisor {
         {
             let wear = Wear::new(process.data_bytes(), started.memory_limit, time);
             (self.probe_ns, self.test_block) = (started.probe_ns, started.test_block);
+            self.takes = started.takes;
             self.worker = Some(Worker { process, wear, runs: BTreeSet::new(), served: None });
             self.since = Instant::now();
             if let Some(block) = self.culprit.take() {
@@ -165,9 +170,9 @@ impl Supervisor {
         self.dismiss(Some(block));
     }
 
-    pub fn begin(&mut self, block: &Block) -> Result<Ticket, LocalError> {
-        let (run, is_test) = (self.runs_begun, Some(*block) == self.test_block);
-        let ticket = Ticket { run, block: block.reference(), is_test, has_long_calls: false };
+    pub fn begin(&mut self, Input { manifest, prepared }: &Input) -> Result<Ticket, LocalError> {
+        let (run, is_test) = (self.runs_begun, Some(*manifest) == self.test_block.map(Into::into));
+        let ticket = Ticket { run, block: manifest.reference(), is_test, has_long_calls: false };
         // The lane makes room after an error. A death would cost all runs, and count against it.
         if self.suspects().needs_room(ticket.block) && self.holds_memory() {
             return Err("other runs hold the memory that it may need".into());
@@ -178,10 +183,12 @@ impl Supervisor {
             return Err(error_for(fatal));
         }
         let keeps_calls_short = self.suspects().has_hung(ticket.block);
-        let request = Request::Begin { run, block: *block, keeps_calls_short };
+        let (manifest, file) = (Box::new(*manifest), prepared.as_ref().map(Sealed::file));
+        let request =
+            Request::Begin { run, manifest, is_prepared: file.is_some(), keeps_calls_short };
         // One that waits for its workers asks the next at once.
         for _ in 0..2 {
-            if !matches!(self.ask(&request, Some(ticket))?, Reply::Outdated) {
+            if !matches!(self.ask_with(&request, file, Some(ticket))?, Reply::Outdated) {
                 self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
                 return Ok(ticket);
             }
@@ -252,8 +259,17 @@ impl Supervisor {
         self.suspects.lock().expect("nothing panics under this lock")
     }
 
-    /// The one way into a worker that has started.
     fn ask(&mut self, request: &Request, about: Option<Ticket>) -> Result<Reply, LocalError> {
+        self.ask_with(request, None, about)
+    }
+
+    /// The one way into a worker that has started.
+    fn ask_with(
+        &mut self,
+        request: &Request,
+        file: Option<&File>,
+        about: Option<Ticket>,
+    ) -> Result<Reply, LocalError> {
         if self.is_patient {
             self.has_worker_within(START_LIMIT)?;
         }
@@ -267,7 +283,7 @@ impl Supervisor {
         if is_timed || is_settling {
             worker.served = about.filter(|_| is_timed);
         }
-        let error = match worker.process.call(request, limits) {
+        let error = match worker.process.call(request, file, limits) {
             Ok(Reply::Failed(error)) => {
                 about
                     .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));

@@ -1,7 +1,7 @@
 //! What a lane and its worker say to each other: one packet asks, and one answers.
 
-use crate::Slice;
-use lattice_protocol::Block;
+use crate::{Parts, Slice};
+use lattice_protocol::{Block, Manifest};
 use serde::{Deserialize, Serialize};
 
 pub type RunId = u64;
@@ -9,9 +9,11 @@ pub type RunId = u64;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Probe,
+    /// Any prepared code comes with it as a file.
     Begin {
         run: RunId,
-        block: Block,
+        manifest: Box<Manifest>,
+        is_prepared: bool,
         keeps_calls_short: bool,
     },
     Run {
@@ -50,6 +52,7 @@ pub struct Started {
     pub probe_ns: u32,
     pub test_block: Option<Block>,
     pub memory_limit: u64,
+    pub takes: Parts,
 }
 
 /// A reply, and the worker's CPU time so far in nanoseconds.

@@ -5,7 +5,7 @@
 
 use crate::{Chain, Clock, Meter, execution::SLICE_US, self_test::LONGEST_US};
 use lattice_protocol::{Block, WeighedBlock, Weighing};
-use std::{fs, hint::black_box};
+use std::hint::black_box;
 
 /// On the same machine. A probe that is heavier by more would bring an overlong block down to `overrun`.
 pub const OWN_TOLERANCE: f64 = 4.0 / 3.0;
@@ -52,10 +52,7 @@ pub fn covers(earlier: &Weighing, now: &Weighing) -> bool {
 }
 
 fn processor() -> String {
-    let all = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
-    let fields = all.lines().map_while(|line| line.split_once(':'));
-    let model = fields.filter(|(name, _)| MODEL_FIELDS.contains(&name.trim()));
-    Vec::from_iter(model.map(|(_, value)| value.trim())).join(" ")
+    crate::procfs::processor_fields(&MODEL_FIELDS)
 }
 
 /// Takes the times in turn, so that all of them meet the machine's calm moments.
@@ -106,7 +103,7 @@ impl Scales {
 }
 
 fn time_us(meter: &mut impl Meter, block: &Block) -> Option<u64> {
-    let (mut run, mut time_us) = (meter.begin(block).ok()?, 0);
+    let (mut run, mut time_us) = (meter.begin(&(*block).into()).ok()?, 0);
     while time_us < LONGEST_US {
         let slice = meter.run(&mut run, SLICE_US).ok()?;
         time_us += slice.time_us;

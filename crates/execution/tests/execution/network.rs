@@ -47,7 +47,7 @@ fn entry(validator: ValidatorId, output: Output) -> Entry {
             report(validator, block, reading)
         }
         Output::Pass(block, cause) => Entry::Pass(signed(Pass { validator, block, cause })),
-        Output::Hello { .. } | Output::Lanes(_) => panic!("all have been greeted"),
+        Output::Hello { .. } | Output::Lanes(..) => panic!("all have been greeted"),
     }
 }
 

@@ -30,7 +30,8 @@ fn slices(executor: impl Executor, units: u64, most: usize) -> Vec<Slice> {
         executor,
         CpuShare::FULL,
     );
-    let (mut run, mut slices) = (stopwatch.begin(&block(units)).unwrap(), Vec::<Slice>::new());
+    let (mut run, mut slices) =
+        (stopwatch.begin(&block(units).into()).unwrap(), Vec::<Slice>::new());
     while slices.len() < most && slices.last().is_none_or(|slice| slice.result.is_none()) {
         slices.push(stopwatch.run(&mut run, 5000).unwrap());
     }
@@ -107,7 +108,7 @@ fn the_built_in_test_blocks_give_their_results() {
     fn assert_valid(executor: impl Executor) {
         let mut stopwatch = Stopwatch::new(executor, CpuShare::FULL);
         let block = stopwatch.test_block().unwrap();
-        let mut run = stopwatch.begin(&block).unwrap();
+        let mut run = stopwatch.begin(&block.into()).unwrap();
         let mut results = std::iter::repeat_with(|| stopwatch.run(&mut run, 5000).unwrap().result);
         assert_eq!(results.find_map(|result| result), Some(block.result));
     }
@@ -204,7 +205,7 @@ fn cheap_units_do_not_make_a_call_that_dear_ones_would_turn_into_a_hang() {
         let largest = Arc::<AtomicU64>::default();
         let free = Free { test_units, largest: largest.clone() };
         let mut stopwatch = Stopwatch::new(free, CpuShare::FULL);
-        let mut run = stopwatch.begin(&block(u64::MAX)).unwrap();
+        let mut run = stopwatch.begin(&block(u64::MAX).into()).unwrap();
         run.keep_calls_short();
         (0..20).for_each(|_| _ = stopwatch.run(&mut run, 5000).unwrap());
         assert_eq!(largest.load(Relaxed), most / 64);

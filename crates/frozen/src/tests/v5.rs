@@ -9,7 +9,7 @@ use super::{
     v3::{Truth, truth},
 };
 use crate::{
-    statements::{Entry, Pass, PassCause, Petition},
+    statements::{Entry, Lanes, Pass, PassCause, Petition},
     v3::Chance,
 };
 use lattice_protocol::*;

@@ -1,14 +1,14 @@
 //! Which entries count, and in what role (E1 to E6, N5).
 
 use super::{Class, OpenBlock, Vote, blocks::Blocks, governance::Governance, roster::Roster};
-use crate::statements::{Block, Entry, Pass, PassCause};
+use crate::statements::{Block, Entry, Lanes, Pass, PassCause};
 use crate::{
     calibration::RATIO_RANGE_PPM,
     offences::{Offence, OffenceKind, Offences},
     verdict::{Claim, refutes},
 };
 use lattice_protocol::{
-    BlockReading, BlockRef, Evidence, Finding, Hello, Lanes, Report, Role, Rules, Seats, Signed,
+    BlockReading, BlockRef, Evidence, Finding, Hello, Report, Role, Rules, Seats, Signed,
     ValidatorId,
 };
 

@@ -5,11 +5,11 @@ use super::{
     governance::Governance, offences::Offences, roster::Roster, shard::SlotState,
 };
 use crate::calibration::RATIO_RANGE_PPM;
-use crate::statements::{Block, Entry, Pass, PassCause};
+use crate::statements::{Block, Entry, Lanes, Pass, PassCause};
 use crate::verdict::Claim;
 use crate::verdict::refutes;
 use lattice_protocol::{
-    BlockReading, BlockRef, Evidence, Finding, Hello, Lanes, Report, Role, Rules, Seats, Signed,
+    BlockReading, BlockRef, Evidence, Finding, Hello, Report, Role, Rules, Seats, Signed,
 };
 
 /// Why an entry does not count.

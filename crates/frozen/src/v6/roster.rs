@@ -1,8 +1,9 @@
 //! Stakes, and the bench (V1, V2).
 
 use super::{Arrears, BenchCause, Conduct, LaneClaim, PATIENCE_US, SECOND_US, Sanction, Service};
+use crate::statements::Lanes;
 use crate::v5::sampling::SkipList;
-use lattice_protocol::{INITIAL_STAKE, Lanes, Rules, Seats, StakeChange, ValidatorId};
+use lattice_protocol::{INITIAL_STAKE, Rules, Seats, StakeChange, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,

@@ -130,7 +130,12 @@ fn entries(ledger: &Ledger, height: u32) -> Vec<Entry> {
     if height.is_multiple_of(15) {
         let (validator, seen_us) = ((height % 2) as ValidatorId, ledger.now_us());
         let count = u64::from(1 + height % 64).try_into().unwrap();
-        entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
+        entries.push(Entry::Lanes(signed(Lanes {
+            validator,
+            seen_us,
+            count,
+            executor: <_>::default(),
+        })));
     }
     for open in ledger.open_blocks() {
         let age_s = ((ledger.now_us() - open.logged_us) / SECOND) as usize;

@@ -33,7 +33,7 @@ fn entry() -> impl Strategy<Value = Entry> {
             |(validator, seen_us, probe_ns)| Entry::Hello(signed(Hello { validator, seen_us, probe_ns }))
         ),
         1 => (validator(), prop_oneof![Just(0), 0..60 * SECOND], 1..=64u64).prop_map(
-            |(validator, seen_us, n)| Entry::Lanes(signed(Lanes { validator, seen_us, count: n.try_into().unwrap() }))
+            |(validator, seen_us, n)| Entry::Lanes(signed(Lanes { validator, seen_us, count: n.try_into().unwrap(), executor: <_>::default() }))
         ),
         5 => (validator(), block(), reading.clone()).prop_map(|(v, b, r)| read(v, b.reference(), r)),
         5 => (validator(), block(), reading.clone()).prop_map(|(v, b, r)| guarded(v, b.reference(), r)),

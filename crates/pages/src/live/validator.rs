@@ -70,6 +70,7 @@ fn standing(
             ("Slashes", entry.slashes.to_string()),
             ("Bench", bench.unwrap_or("not on it".into())),
         ]))
+        @if entry.executor.is_named() { p #executor { "It says that it runs version " code { (entry.executor) } " of the chain's executor." } }
         @if let Some(bench) = ledger.validator(validator).benched {
             p #bench {
                 @if ledger.validator(validator).may_vouch() { "It cannot open a dispute" }

@@ -3,13 +3,16 @@
 use super::{Content, frame, validator_link};
 use crate::{
     plot,
-    view::{ratio, span, thousands},
+    view::{headings, ratio, span, thousands},
 };
 use axum::{extract::State, response::Response};
-use lattice_api::{Api, wire::ValidatorEntry};
+use lattice_api::{
+    Api,
+    wire::{ValidatorEntry, count_executors},
+};
 use lattice_protocol::{ValidatorId, Work};
 use maud::{Markup, html};
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 pub async fn page(State(api): State<Api>) -> Response {
     let down = api.node.attendance().unwrap_or_default().unreached;
@@ -57,7 +60,9 @@ pub fn roster(
             flags(entry).next().is_none(),
         )
     });
+    let has_versions = validators.iter().any(|it| it.executor.is_named());
     html! {
+        @if has_versions { section #executors { h2 { "Executors" } (executors(validators)) } }
         section #ratios { h2 { "Ratios" } (plot::ratios(validators, me)) }
         section #validators {
             h2 { "Validators, those that are down or flagged first" }
@@ -65,6 +70,7 @@ pub fn roster(
                 thead { tr {
                     @for name in ["Validator", "Ratio", "Stake", "Flags"] { th { (name) } }
                     @for name in ["Bench ends", "Readings", "Silent"] { th.wide { (name) } }
+                    @if has_versions { th.wide { "Executor" } }
                 } }
                 tbody { @for entry in rows {
                     tr data-key=(entry.validator) {
@@ -75,9 +81,26 @@ pub fn roster(
                         td.wide { @if entry.benched { (bench_end(entry, now_us)) } }
                         td.wide { (thousands(entry.work.readings)) }
                         td.wide { (thousands(entry.work.silent)) }
+                        @if has_versions { td.wide { @if !entry.vacant { (entry.executor) } } }
                     }
                 } }
             }
+        }
+    }
+}
+
+/// How many validators run each version, the commonest first.
+fn executors(validators: &[ValidatorEntry]) -> Markup {
+    let mut counts = Vec::from_iter(count_executors(
+        validators.iter().filter(|it| !it.vacant).map(|it| it.executor),
+    ));
+    counts.sort_by_key(|&(_, count)| Reverse(count));
+    html! {
+        table {
+            (headings(&["Version", "Validators"]))
+            tbody { @for (version, count) in counts {
+                tr data-key=(version) { td { (version) } td { (count) } }
+            } }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Parents and heads.
+//! Parents, heads and code.
 
 use crate::{block, committee, dispute, succession::head_proof};
 use lattice_protocol::*;
@@ -7,6 +7,17 @@ use serde_json::{Value, json};
 fn child() -> Manifest {
     let parent = Manifest::from(block(committee(4).id()).message);
     Manifest { slot: parent.slot + 1, parent: Some(parent.as_parent()), ..parent }
+}
+
+/// Its code is the bytes 0 to 250, 200 times over.
+fn with_code() -> Manifest {
+    Manifest { code: Content::of(&Vec::from_iter(0..=250).repeat(200)), ..child() }
+}
+
+pub fn code_vector() -> Value {
+    let signed =
+        Secret::test_producer(crate::SEED, child().shard).sign(committee(4).id(), with_code());
+    json!({ "json": signed, "statement": hex::encode(with_code().to_bytes()) })
 }
 
 pub fn vectors() -> Value {
@@ -41,6 +52,22 @@ pub fn vectors() -> Value {
         "orphans_leaf": orphan.leaf(),
         "heads": head_proof(),
     })
+}
+
+#[test]
+fn code_is_signed_and_comes_back_in_the_verdict_and_is_never_empty() {
+    for block in [with_code(), Manifest { parent: None, ..with_code() }] {
+        let (digest, extension) = (block.reference().digest, Extension::stating(&block));
+        assert_ne!(digest, Manifest { code: None, ..block }.reference().digest);
+        assert_eq!(
+            Verdict { slot: block.slot, digest, extension, ..dispute(committee(4).id()) }
+                .statement(),
+            Some(block)
+        );
+        let mut empty = json!(block);
+        empty["code"]["length"] = 0.into();
+        assert!(serde_json::from_value::<Manifest>(empty).is_err());
+    }
 }
 
 #[test]

@@ -73,6 +73,7 @@ fn vectors() -> Value {
         "stakes_of_era_2": stake_proof(),
         "work_after_a_change_of_shards": work_proof(),
         "unequal_stakes": { "stakes": staked.stakes, "network": staked.id() },
+        "with_code": crate::chains::code_vector(),
         "linked": crate::chains::vectors(),
         "resized": crate::seats::vectors(),
         "continued": crate::histories::vectors(),

@@ -87,7 +87,7 @@ fn seconds_of_a_block<L: Load>(share: CpuShare) -> [f64; 3] {
     let units = L::units_for(2 * steps_per_s, &SALT);
     let mut stopwatch = machine.timed();
     let block = Block { shard: 1, slot: 0, units, salt: SALT, result: SALT };
-    let (mut run, start) = (stopwatch.begin(&block).unwrap(), thread_cpu_time());
+    let (mut run, start) = (stopwatch.begin(&block.into()).unwrap(), thread_cpu_time());
     let mut slices = Vec::<Slice>::new();
     while slices.last().is_none_or(|slice| slice.result.is_none()) {
         COLD_STEPS.set(2 * L::PROBE_STEPS);

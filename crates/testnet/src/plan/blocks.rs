@@ -99,10 +99,21 @@ pub(super) fn index(blocks: &[PlannedBlock], shard: u16, slot: u32) -> Option<us
     blocks.binary_search_by_key(&(slot, shard), |block| (block.slot, block.shard)).ok()
 }
 
+/// The longest block that is promised acceptance.
+pub(super) fn good_cap(scenario: &Scenario) -> Duration {
+    Duration::from_micros(scenario.rules.back_limit_us).mul_f64(SHARE_OF_BACK_LIMIT)
+}
+
+/// When a shard has its turn. The shards' turns are spread evenly over their period.
+pub(super) fn due(scenario: &Scenario, shard: u16, turn: u32) -> Duration {
+    let (period, shards) = (scenario.slot_of(shard), scenario.shards_in_the_end());
+    scenario.real_time(period * turn + period * shard.into() / shards.into())
+}
+
 /// One slot's blocks. The heaviest go to the shards that a weighted draw puts first.
 fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBlock> {
     let (shards, mut rng) = (scenario.shards_in_the_end(), scenario.rng("work", slot.into()));
-    let cap = Duration::from_micros(scenario.rules.back_limit_us).mul_f64(SHARE_OF_BACK_LIMIT);
+    let cap = good_cap(scenario);
     let mut draw_work = || {
         let spread = (WORK_LOG_SD * rng.sample::<f64, _>(StandardNormal)).exp();
         scenario.traffic.work.mul_f64(spread).min(cap)
@@ -113,8 +124,7 @@ fn good_blocks(scenario: &Scenario, weights: &[f64], slot: u32) -> Vec<PlannedBl
     let mut order: Vec<(f64, u16)> = (0..shards).zip(weights).map(draw_place).collect();
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     let block = |((_, shard), work): ((f64, u16), Duration)| {
-        let period = scenario.slot_of(shard);
-        let due = scenario.real_time(period * slot + period * shard.into() / shards.into());
+        let due = due(scenario, shard, slot);
         PlannedBlock { shard, slot, due, truth: Truth::Good, work, spoiled_by: None }
     };
     let mut blocks: Vec<_> = order.into_iter().zip(works.into_iter().rev()).map(block).collect();

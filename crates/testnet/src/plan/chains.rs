@@ -17,10 +17,13 @@ impl Scenario {
         shard < self.traffic.linked_shards.min(own)
     }
 
-    /// As a genesis file lists them.
+    /// As a genesis file lists them. A chain's own shard starts at the parent of its first block.
     pub fn first_heads(&self) -> BTreeMap<u16, Parent> {
         let linked = (0..self.rules.shards).filter(|&shard| self.is_linked(shard));
-        linked.map(|shard| (shard, first_head())).collect()
+        let supplied = self.supplied.iter().rev().map(|it| (it.block.shard, it.block.parent));
+        let firsts = BTreeMap::from_iter(supplied).into_iter();
+        let supplied = firsts.filter_map(|(shard, parent)| Some((shard, parent?)));
+        linked.map(|shard| (shard, first_head())).chain(supplied).collect()
     }
 }
 

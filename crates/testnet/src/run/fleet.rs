@@ -11,6 +11,7 @@ use lattice_protocol::ValidatorId;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs::{self, File},
     io,
     os::unix::process::{CommandExt, ExitStatusExt},
@@ -66,20 +67,20 @@ impl<'a> Fleet<'a> {
         self.processes.keys().copied().collect()
     }
 
-    fn arguments(&self, validator: ValidatorId) -> validator::Args {
-        validator::Args {
+    fn arguments(&self, validator: ValidatorId) -> Vec<OsString> {
+        let args = validator::Args {
             run: self.site.folders.out.clone(),
             validator,
             data: self.site.folders.data(validator),
             listen: self.site.layout.listen_address(validator),
             cpu_share: self.cpu_share,
-        }
+        };
+        [args.words(), self.site.own_arguments.clone()].concat()
     }
 
     pub fn record(&self, validator: ValidatorId) -> NodeRecord {
         let child = self.processes.get(&validator).and_then(|process| process.child.as_ref());
-        let words =
-            [self.program.clone().into()].into_iter().chain(self.arguments(validator).words());
+        let words = [self.program.clone().into()].into_iter().chain(self.arguments(validator));
         NodeRecord {
             validator,
             pid: child.map(Child::id),
@@ -96,7 +97,7 @@ impl<'a> Fleet<'a> {
         // This name still works after a build has replaced the program's file.
         Command::new("/proc/self/exe")
             .arg0(&self.program)
-            .args(self.arguments(validator).words())
+            .args(self.arguments(validator))
             .env(validator::SUPERVISOR, std::process::id().to_string())
             // Ctrl-C then reaches only the supervisor, which does not mistake it for failures.
             .process_group(0)

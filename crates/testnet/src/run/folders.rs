@@ -6,6 +6,7 @@ use lattice_protocol::ValidatorId;
 use rustix::fs::IFlags;
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     path::{Path, PathBuf, absolute},
 };
 
@@ -22,6 +23,23 @@ pub struct Folders {
 
 fn create(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    create(to)?;
+    for file in fs::read_dir(from).into_iter().flatten() {
+        let file = file?;
+        let (from, to) = (file.path(), to.join(file.file_name()));
+        if from.is_dir() {
+            copy_folder(&from, &to)?;
+        } else if let Err(error) = fs::copy(&from, to)
+            // A chain's data source works on while its node is stopped.
+            && error.kind() != ErrorKind::NotFound
+        {
+            bail!("cannot copy {}: {error}", from.display());
+        }
+    }
+    Ok(())
 }
 
 impl Folders {
@@ -95,14 +113,7 @@ impl Folders {
     }
 
     pub fn back_up(&self, validator: ValidatorId, event: usize) -> Result<()> {
-        let backup = self.backup(validator, event);
-        fs::create_dir_all(&backup)?;
-        for file in fs::read_dir(self.data(validator)).into_iter().flatten() {
-            let file = file?;
-            fs::copy(file.path(), backup.join(file.file_name()))
-                .with_context(|| format!("cannot copy {}", file.path().display()))?;
-        }
-        Ok(())
+        copy_folder(&self.data(validator), &self.backup(validator, event))
     }
 
     /// Gives a crashed validator the event's backup, or an empty disk if there is none.

@@ -186,6 +186,7 @@ impl File {
         };
         let duration_span = self.duration.as_ref().map_or(0..0, Spanned::span);
         let mut scenario = Scenario {
+            supplied: Vec::new(),
             name: self.name.map_or(Ok("unnamed".into()), as_written)?,
             seed: self.seed.unwrap_or(1),
             duration: self.duration.map_or(Duration::from_secs(60), |time| time.get_ref().0),

@@ -3,7 +3,10 @@
 use super::{BUILT_IN, BuiltIn, Scenario, Setting, setting::rewrite, values::parse_period};
 use crate::{plan::Plan, tell};
 use anyhow::{Context, anyhow};
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ScenarioArgs {
@@ -23,7 +26,14 @@ pub struct ScenarioArgs {
 
 impl ScenarioArgs {
     pub fn plan(&self) -> anyhow::Result<Plan> {
-        let plan = Plan::new(self.load(&[])?);
+        self.plan_with(None)
+    }
+
+    /// With a chain's own `blocks`, if there are any.
+    pub fn plan_with(&self, blocks: Option<&Path>) -> anyhow::Result<Plan> {
+        let mut scenario = self.load(&[])?;
+        blocks.map_or(Ok(()), |file| scenario.supply(file))?;
+        let plan = Plan::new(scenario);
         if let Some(shortfall) = plan.shortfall() {
             tell!("note: {shortfall}");
         }

@@ -1,0 +1,193 @@
+//! Does what the [`Schedule`] decides, each try on a thread of its own, and keeps what comes of it.
+
+use super::{
+    Failure, Key, Need, Prepared, Preparer, Want,
+    folder::{Folder, maker},
+    schedule::{Schedule, Try},
+    shelf::{Item, Shelf},
+};
+use crate::LaneFigures;
+use lattice_ledger::Ledger;
+use lattice_protocol::{LaneCount, ValidatorId};
+use std::{
+    collections::BTreeSet,
+    io,
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::Instant,
+};
+
+const LOWEST_PRIORITY: i32 = 19;
+
+/// Prepares and keeps code for all of a validator's lanes. Clones share it.
+#[derive(Clone)]
+pub struct Workshop(Arc<Shared>);
+
+struct Shared {
+    preparer: Preparer,
+    /// `None` if it cannot be used. Then code is kept only until the node stops.
+    folder: Option<Folder>,
+    opened: Instant,
+    /// No one waits for a disk or a process under it.
+    state: Mutex<State>,
+}
+
+struct State {
+    schedule: Schedule,
+    shelf: Shelf,
+    figures: LaneFigures,
+}
+
+#[derive(Clone)]
+pub(crate) enum Standing {
+    Ready(Prepared),
+    Awaited,
+    Failed(Failure),
+}
+
+impl Workshop {
+    /// It keeps only its own files in `folder`. Those of another `release` of the executor are deleted.
+    pub fn open(preparer: Preparer, lanes: LaneCount, folder: &Path, release: &str) -> Self {
+        let opened = maker(release).and_then(|maker| Folder::open(folder, maker));
+        let (folder, stored) = opened.inspect_err(warn_of_the_folder).ok().unzip();
+        let schedule = Schedule::new(preparer.limit, lanes.get());
+        let mut shelf = Shelf::new(preparer.most_bytes);
+        let put = |(key, bytes)| shelf.put(key, Item::Stored, bytes);
+        let gone = Vec::from_iter(stored.into_iter().flatten().flat_map(put));
+        let state = Mutex::new(State { schedule, shelf, figures: LaneFigures::default() });
+        let workshop = Self(Arc::new(Shared { preparer, folder, opened: Instant::now(), state }));
+        workshop.delete(&gone);
+        workshop
+    }
+
+    /// Says how each stands, and begins work on those that are awaited. There is no queue, so code that
+    /// is no longer asked for is not begun.
+    pub(crate) fn ask(&self, wants: &[Want]) -> Vec<Standing> {
+        let (now_us, mut state) = (self.now_us(), self.state());
+        let State { schedule, shelf, .. } = &mut *state;
+        let (mut stored, mut unknown) = (Vec::new(), Vec::new());
+        let standing = |want: &Want| {
+            match (shelf.get(&want.key), schedule.failure(want, now_us)) {
+                (Some(Item::Ready(prepared)), _) => return Standing::Ready(prepared.clone()),
+                (Some(Item::Loading), _) => {}
+                (Some(item @ Item::Stored), _) => {
+                    *item = Item::Loading;
+                    stored.push(want.key);
+                }
+                (None, Some(failure)) => return Standing::Failed(failure.clone()),
+                (None, None) => unknown.push(*want),
+            }
+            Standing::Awaited
+        };
+        let standings = wants.iter().map(standing).collect();
+        let tries = schedule.begin(unknown, now_us);
+        drop(state);
+        for key in stored {
+            if self.spawn(move |this| this.load(key)).is_err() {
+                self.state().shelf.remove(&key);
+            }
+        }
+        for begun in tries {
+            if let Err(error) = self.spawn(move |this| this.make(begun)) {
+                self.note_end(begun, Err(Failure::Missing(error.to_string())), 0);
+            }
+        }
+        standings
+    }
+
+    /// A validator runs few of a shard's blocks. If each began only at its own first, every block for long
+    /// after an upgrade would have some in its sample who are not ready.
+    pub(crate) fn foresee(&self, ledger: &Ledger, me: ValidatorId) {
+        let Some(ratio_ppm) = ledger.ratio_ppm(me) else { return };
+        let keys = BTreeSet::from_iter(ledger.open_blocks().filter_map(|it| Key::of(&it.block)));
+        let want = |key| Want { key, need: Need::Foresight, ratio: f64::from(ratio_ppm) / 1e6 };
+        self.ask(&Vec::from_iter(keys.into_iter().map(want)));
+    }
+
+    pub(crate) fn figures(&self) -> LaneFigures {
+        let state = self.state();
+        LaneFigures { prepared_bytes: state.shelf.bytes(), ..state.figures }
+    }
+
+    fn spawn(&self, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
+        let this = self.clone();
+        thread::Builder::new().name("workshop".into()).spawn(move || work(&this)).map(drop)
+    }
+
+    fn load(&self, key: Key) {
+        let folder = self.0.folder.as_ref().expect("only a folder has stored code");
+        match folder.read(&key) {
+            Ok(prepared) => {
+                if let Some(item) = self.state().shelf.get(&key) {
+                    *item = Item::Ready(prepared);
+                }
+            }
+            Err(error) => {
+                let (shard, root) = (key.shard, key.code.root);
+                tracing::warn!(shard, %root, %error, "cannot read prepared code; preparing it again");
+                folder.delete(&key);
+                self.state().shelf.remove(&key);
+            }
+        }
+    }
+
+    fn make(&self, begun: Try) {
+        // The priority is this thread's alone, and a process that it starts inherits it.
+        if begun.is_background {
+            _ = rustix::process::nice(LOWEST_PRIORITY);
+        }
+        let (outcome, cost) = self.0.preparer.prepare(begun.key, begun.limit);
+        self.note_end(begun, outcome.clone(), cost.as_micros() as u64);
+        if let (Ok(prepared), Some(folder)) = (outcome, &self.0.folder) {
+            _ = folder.write(&begun.key, &prepared).inspect_err(warn_of_the_folder);
+            if !self.state().shelf.has(&begun.key) {
+                folder.delete(&begun.key);
+            }
+        }
+    }
+
+    fn note_end(&self, ended: Try, outcome: Result<Prepared, Failure>, cost_us: u64) {
+        let (Key { shard, code }, now_us, mut state) = (ended.key, self.now_us(), self.state());
+        let is_news = state.schedule.note_end(ended, outcome.clone().err(), cost_us, now_us);
+        state.figures.prepare_us += cost_us;
+        match outcome {
+            Ok(prepared) => {
+                let bytes = prepared.as_ref().map_or(0, |it| it.len() as u64);
+                let (is_valid, cpu_ms) = (prepared.is_some(), cost_us / 1000);
+                state.figures.prepared += 1;
+                let gone = state.shelf.put(ended.key, Item::Ready(prepared), bytes);
+                drop(state);
+                self.delete(&gone);
+                tracing::info!(shard, root = %code.root, is_valid, bytes, cpu_ms, "prepared code");
+            }
+            // Where a data source brings the code, only a duty makes it come.
+            Err(Failure::Missing(_)) if ended.need == Need::Foresight => {}
+            Err(cause) => {
+                state.figures.prepare_errors += 1;
+                drop(state);
+                if is_news {
+                    tracing::warn!(shard, root = %code.root, %cause, "cannot run a shard's blocks");
+                }
+            }
+        }
+    }
+
+    fn delete(&self, keys: &[Key]) {
+        if let Some(folder) = &self.0.folder {
+            keys.iter().for_each(|key| folder.delete(key));
+        }
+    }
+
+    fn now_us(&self) -> u64 {
+        self.0.opened.elapsed().as_micros() as u64
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().expect("nothing panics under this lock")
+    }
+}
+
+fn warn_of_the_folder(error: &io::Error) {
+    tracing::warn!(%error, "cannot store prepared code, so a restart will prepare it again");
+}
