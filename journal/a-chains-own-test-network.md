@@ -1,0 +1,33 @@
+# A test network on a chain's own executor
+
+Date: 2027-01-10 · Kind: decision · Crate: testnet · Status: stands
+
+## The problem
+
+In a trial of 0.6.0, `run` said that all promises held for a program whose data source could not even open. The scenarios, the liars and the audit were closed to a real chain.
+
+## The decision
+
+`run --blocks FILE` takes unsigned blocks with the labels `good`, `invalid` and `slow`. They go into the scenario's record, so each validator and a later `audit` work out the same plan. A
+validator gets real confined workers, the data source and a workshop, through one trait object. The liars already wrapped a lane and never an executor, so they needed no change.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Machines' speeds | All begin as the host, which is the reference. `hardware-change` multiplies a worker's times, and the lane waits as long | The scenario's spread. A "quick" machine would get less time for a call or for compiling than the host needs. With the host as the quickest, the median would be 2.2 times the reference, which is outside the envelope |
+| Who backs a bad block | The liars of an `invalid-blocks` or `slow-blocks` event that is on | A field in the file. The scenario is where faults are written |
+| The truth | The chain's label | Running each block in the supervisor. That would judge the executor by itself |
+| The CPU share | None | A share cannot shrink a real block |
+
+A lane now asks its meter for its worker's figures and for how long to rest. That deleted the wrapper which did so for nodes alone, and which a test validator would have needed too.
+
+## Figures
+
+The wasmtime example's scenario ran once with 20 validators, on a host whose cores were all busy with other work. It has one linked shard at 200 ms, crashes, a cut and a pause.
+All 300 blocks got verdicts and every promise held. The invalid 50th block was rejected in 0.9 s, and its three backers were slashed. A client proved a head after the upgrade from the
+genesis file. Twenty compilers at once made the median wait 24.9 s and the longest 45.0 s, which says more about that host than about Lattice. The scenario's false objector did not object in that run. **It has not been run with its own 40 validators.**
+
+## What is left
+
+- The blocks are fixed before the run. If a liar forces a good block's rejection, its descendants are all orphans, since no producer builds anew.
+- A good block whose parent is wrong in the file is an orphan, which the audit allows.
+- `sim` and `sweep` cannot run real code, and say so.
