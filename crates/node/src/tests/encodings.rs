@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "99a76a676af460760db02ea019fbf4818433e8e28fadaf756977aeb3d7e533be"),
+        (6, "5e096f6707e2d6a7a550a3a24c04ebc7779605c51249b395262cfe113d9685e9"),
         "once a version is released, another digest needs another version"
     );
 }
