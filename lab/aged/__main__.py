@@ -16,6 +16,7 @@ from checker.checks.proofs import certificate_flaw, is_under_root, voting_keys
 from checker.formats import Json
 from lab.aged.network import Network, aged
 from lab.nodes import BrokenError
+from lab.serving.reads import time_reads
 
 SHARDS = 40
 SLOTS_A_DAY = 14_400
@@ -118,6 +119,14 @@ def empty(args: argparse.Namespace) -> None:
         say("the verdicts are right", validator=whole)
 
 
+def reads(args: argparse.Namespace) -> None:
+    """Each route and page of a node that has days of verdicts."""
+    shape = f"--days {args.days} --disputes {args.disputes}" + " --sparse" * args.sparse
+    with aged(args.lattice, args.generator, args.folder, shape) as network:
+        start_all(network)
+        time_reads(network.url(0))
+
+
 def start(args: argparse.Namespace) -> None:
     """One of 900 validators, alone, after days of turnover."""
     shape = f"--turnover-days {args.days} --validators 900 --folders 1"
@@ -175,7 +184,7 @@ def proofs(args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    measures = {measure.__name__: measure for measure in (empty, start, newcomer, proofs)}
+    measures = {measure.__name__: measure for measure in (empty, reads, start, newcomer, proofs)}
     parser = argparse.ArgumentParser(prog="python -m lab.aged", description=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("days", type=float)

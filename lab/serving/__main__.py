@@ -9,43 +9,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from urllib.request import Request, urlopen
 
 from lab.nodes import FIRST_PORT, eventually
-from lab.phases import Json, quantile
+from lab.phases import Json
+from lab.serving.reads import fetch, time_reads
 
 SCENARIO = Path(__file__).with_name("scenario.toml")
 READS_FROM_S = 30
-READS = 20
 # As in the scenario. The follower starts then too, with an empty folder.
 RESTART_S = 70
 END_S = 100
 # Half a second's verdicts.
 LEVEL_WITHIN = 125
-PATHS = [
-    *("/v1/status", "/metrics", "/v1/blocks", "/v1/blocks/7/9", "/v1/verdicts/7/9"),
-    *("/v1/verdicts?limit=1000", "/v1/reports", "/v1/shards", "/v1/validators"),
-    *("/", "/blocks", "/blocks/7/9", "/history", "/disputes", "/shards", "/shards/7"),
-    *("/validators", "/validators/0"),
-]
-
-
-def fetch(url: str) -> bytes:
-    with urlopen(Request(url, headers={"Accept": "text/html, */*"}), timeout=10) as answer:
-        return bytes(answer.read())
-
-
-def time_reads(api: str) -> None:
-    print("| Path | Median, ms | Slowest, ms | kB |\n|---|---|---|---|")
-    for path in PATHS:
-        times_ms = []
-        for _ in range(READS):
-            began = time.monotonic()
-            size = len(fetch(api + path))
-            times_ms.append(1e3 * (time.monotonic() - began))
-        print(
-            f"| `{path}` | {quantile(times_ms, 0.5):.1f} | {max(times_ms):.1f} | {size // 1000} |"
-        )
 
 
 def time_to_level(api: str, ahead: str, until: float) -> float:

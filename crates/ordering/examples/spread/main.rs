@@ -28,6 +28,9 @@ struct Setting {
     /// Places the validators on the four continents of the `world-*` scenarios, in place of one round trip.
     #[arg(long)]
     continents: bool,
+    /// Leaders measure no round trips, and so pick their helpers at random.
+    #[arg(long)]
+    random_helpers: bool,
     /// The share of datagrams that are lost at random.
     #[arg(long, default_value_t = 0.0)]
     loss: f64,

@@ -275,7 +275,8 @@ impl World {
         let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
         let is_for_me = to.extract_if(.., |peer| *peer == me).count() > 0;
         let bytes = Bytes::from(postcard::to_stdvec(&message).expect("plain data"));
-        let is_survey = matches!(message, Message::Ticket(_)) && to.len() > 1;
+        let is_survey =
+            matches!(message, Message::Ticket(_)) && to.len() > 1 && !self.setting.random_helpers;
         let send = if is_survey { Link::send_surveying } else { Link::send_with };
         send(link, Priority::Own, &to, bytes.clone(), out);
         if is_for_me {
