@@ -54,6 +54,20 @@ Cells are the seconds from a node's heal until it first saw a block in the log, 
 The gain is smaller than the model's. These nodes lacked under 50 batches, and some of their peers were only 20 ms away. The host was 89% busy, and its own host took some of its time.
 Blocks waited up to a minute in all these runs, so they say nothing about waits.
 
+## On 120 machines again
+
+`world-outage` ran once more at `8fa6c1a0`, which has many other changes too.
+
+| | `8d0c64c8` | `8fa6c1a0` |
+|---|---|---|
+| From the heal until a returned node sees the log, s: median, 90%, last | 23.6, 33.8, 44.5 | 10.6, 13.8, 37.5 |
+| Verdicts a second in the 20 s after the heal, and in the 25 s after those | 164, 181 | 168, 213 |
+| Datagrams that hosts dropped | 300,000 | 597,000 |
+| p99 waits, disputed and undisputed, s | 44.1, 43.1 | 42.9, 40.7 |
+
+**So the nodes return sooner, and the waits hardly gain.** Our guess that the missing lanes held the network back was wrong, or not the whole cause: with all back it still made under 250 verdicts a second.
+The rate fell to 64 a second just after the heal, but that dip began 7 s before it. The further drops may come from 16 peers that send at once; the records cannot tell.
+
 ## What it costs
 
 Flows that share a full line crowd each other. At 2 Mbit/s the fetch takes 13% longer, and at 20 Mbit/s with a short queue peers send 1.4 to 1.55 times the batches' size, against 1.2.

@@ -86,15 +86,18 @@ def run(options: argparse.Namespace, factor: float, calm_s: int, rest_s: float) 
 
 
 def find_capacity(options: argparse.Namespace, usual: float) -> float:
-    """The most that it delivers, as the load rises until it falls behind."""
-    best, factor = 0.0, 2.0
+    """The most that it delivers, as the load rises until it falls behind twice in a row.
+
+    Once may be chance, and too low a capacity would make the overload easy.
+    """
+    best, factor, was_behind = 0.0, 2.0, False
     while True:
         delivered = run(options, factor, 0, 0).delivered(RAMP_S, SURGE_S)
         print(f"offered={usual * factor:.0f} delivered={delivered:.0f}", flush=True)
-        best = max(best, delivered)
-        if delivered < KEEPS_UP * usual * factor:
+        best, is_behind = max(best, delivered), delivered < KEEPS_UP * usual * factor
+        if was_behind and is_behind:
             return best
-        factor *= STEP
+        factor, was_behind = factor * STEP, is_behind
 
 
 def main() -> int:
