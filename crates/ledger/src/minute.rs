@@ -55,8 +55,8 @@ impl Wait {
             Self::Objection => for_the_log_us.max(MINUTE_US - BLOCK_LIFE_US),
             // The ledger does not know how long the block has waited at the door.
             Self::FirstSlash | Self::Tie => for_the_log_us.max(20 * SECOND_US),
-            // For the hold after a restart.
-            Self::Unheard => 36 * SECOND_US,
+            // For a restart of all: the nodes listen to each other, hold finality back, and then log it.
+            Self::Unheard => 40 * SECOND_US,
             // For an objection and a dispute.
             Self::Backers => 30 * SECOND_US + for_a_round_us,
             // For their runs, and a tie or a dispute.
@@ -83,6 +83,8 @@ mod tests {
     use crate::{PATIENCE_US, near_limit_us};
     use lattice_protocol::Rules;
 
+    /// From a restart of all to the start of its hold.
+    const LISTENING_US: u64 = 4 * SECOND_US;
     const HOLD_US: u64 = 30 * SECOND_US;
 
     /// Each story takes a wait to its end, and then needs the slowest machine for every further run.
@@ -100,7 +102,7 @@ mod tests {
             ("silent seats, and a false objection", all(Seats) + slandered),
             ("a wrong plan", all(Plan) + answer(near_limit_us(&rules))),
             ("silent seats, and a tie", all(Seats) + objection + PATIENCE_US),
-            ("a dead validator, and a hold", all(Unheard) + HOLD_US),
+            ("a dead validator, and a hold", all(Unheard) + LISTENING_US + HOLD_US),
             ("a late dispute without a quorum", all(Quorum)),
         ]
         .map(|(story, us)| (story, us + HEIGHTS_BESIDE * height_us))

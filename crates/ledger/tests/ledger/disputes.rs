@@ -498,7 +498,7 @@ fn known_issue_k33_a_late_witness_that_lies_is_slashed_beside_other_disputes_too
 }
 
 #[test]
-fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_24_s_old() {
+fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_20_s_old() {
     let mut net = Net::new(30, 3, 5);
     net.wait(60);
     let (block, _) = net.backed();
@@ -506,7 +506,7 @@ fn a_late_dispute_waits_for_the_dead_only_until_its_block_is_24_s_old() {
     net.log_one(report(net.checkers(block)[0], block, timeout()));
     net.report_all(&net.unreported(block)[..16], block, valid(400));
     let verdict = net.verdict_within(35);
-    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 24);
+    assert_eq!((verdict.closed_us - verdict.logged_us) / SECOND, 20);
 }
 
 #[test]

@@ -11,23 +11,30 @@ use crate::{
 };
 use lattice_protocol::VoteKind;
 
-/// Nothing is logged for the 33 s of the hold. The dispute then waits 24 s for the fourth validator,
-/// whose report could save the block.
+/// Nothing is logged for the 33 s of the hold. The dispute then waits 20 s for the fourth validator,
+/// whose report could save the block. Paths of 300 ms take the rest.
 #[test]
 #[should_panic(expected = "the hold at the era's end made verdicts late")]
 fn known_issue_k12_a_slandered_block_keeps_its_minute_if_the_power_goes_as_an_era_ends() {
-    let [before, after] = [VoteKind::Notarize, VoteKind::Finalize].map(|vote| {
-        let moment = Moment::Send(Fuse::Vote(vote));
-        let cut = Crash { moment, aftermath: Aftermath::PowerCut, down_for: FOR_GOOD };
-        let faults = vec![(0, Fault::CrashesAsEraEnds(cut)), (25_000, weather(0.0, 300, 20))];
-        Plan {
-            reforms: vec![(2000, Reform::Rules)],
-            style: Style::Chaos,
-            ..plan(4, 25_000, faults)
-        }
-    });
+    let [before, after] =
+        [VoteKind::Notarize, VoteKind::Finalize].map(|vote| power_cut_as_an_era_ends(vote, 300));
     run(&before).expect("it is in time if the power goes one vote sooner");
     assert_not_late(&after, "the hold at the era's end");
+}
+
+/// Nodes listen to each other before their hold, so the wait for the dead must leave room for both.
+#[test]
+fn on_short_paths_such_a_block_keeps_its_minute() {
+    for delay in [20, 100, 200] {
+        assert_not_late(&power_cut_as_an_era_ends(VoteKind::Finalize, delay), "the hold");
+    }
+}
+
+fn power_cut_as_an_era_ends(vote: VoteKind, delay: Millis) -> Plan {
+    let moment = Moment::Send(Fuse::Vote(vote));
+    let cut = Crash { moment, aftermath: Aftermath::PowerCut, down_for: FOR_GOOD };
+    let faults = vec![(0, Fault::CrashesAsEraEnds(cut)), (25_000, weather(0.0, delay, 20))];
+    Plan { reforms: vec![(2000, Reform::Rules)], style: Style::Chaos, ..plan(4, 25_000, faults) }
 }
 
 /// All four are up from `heal_at` on, and each sync then takes this long.
