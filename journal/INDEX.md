@@ -2,7 +2,7 @@
 
 `python journal/index.py` writes this page.
 
-[api](#api) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [protocol](#protocol) · [store](#store) · [testnet](#testnet)
+[api](#api) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [protocol](#protocol) · [rules](#rules) · [store](#store) · [testnet](#testnet)
 
 ## api
 
@@ -245,7 +245,9 @@
 - 2027-01-09 [One block's data ended every node](source-that-ended-its-node.md)
 - 2027-01-09 [A change of speed in mid-block made a 4 s block read as 0 ms](speed-changes-in-mid-block.md)
 - 2027-01-10 [A changed probe moved the time limits](a-changed-probe.md)
+- 2027-01-10 [An executor's version, settings and folder](a-second-release-of-an-executor.md)
 - 2027-01-10 [Confining the workers](confinement.md)
+- 2027-01-10 [Code is prepared outside a block's time](preparing-code.md)
 - 2027-01-10 [Sampling the speed by the clock](sampling-the-speed.md)
 - 2027-01-10 [How a node spends its tries on a store](tries-at-a-store.md)
 
@@ -519,6 +521,7 @@
 - 2027-01-08 [History takes the room that is left](room-for-history.md)
 - 2027-01-10 [One budget for what a node sends in answer to silence](a-budget-for-upkeep.md)
 - 2027-01-10 [Host names with several addresses](names-with-several-addresses.md)
+- 2027-01-10 [Blocks' data is to travel on the link, in coded shares](the-transport-for-data.md)
 
 ### Bugs
 
@@ -621,10 +624,13 @@
 - 2027-01-09 [A node that waited for a release dropped its follower's proof](waiting-node-dropped-a-proof.md)
 - 2027-01-09 [Nodes that went back to the old program could hear no witness](witness-for-the-old-program.md)
 - 2027-01-09 [Testimony passed between releases in one direction only](witnesses-of-another-release.md)
+- 2027-01-10 [A burst leaves before the loop works on a batch](bursts-before-work.md)
+- 2027-01-10 [An election halted because a voter could not hear the newcomers](newcomers-have-no-detours.md)
 
 ### Measurements
 
 - 2027-01-07 [Where a shared host's CPU goes](cpu-of-a-shared-host.md)
+- 2027-01-10 [What a vouch costs on its way to a vote, and the pace that it allows](cost-of-a-vouch.md)
 
 ### Reviews
 
@@ -666,6 +672,7 @@
 
 - 2027-01-07 [A validator that was left out of a reset halted the new history](left-out-of-a-reset.md)
 - 2027-01-09 [Censors who win six terms in a row: an attempt that was not kept](leaders-in-turns.md)
+- 2027-01-10 [Proposing ahead gained nothing](proposing-ahead.md)
 
 ### Bugs
 
@@ -706,6 +713,7 @@
 - 2027-01-09 [A late node's handover started the hold again](second-hold.md)
 - 2027-01-09 [A rival's certificate took a node's lock away](unlocked-by-a-rival.md)
 - 2027-01-09 [An upgrade in a hold of 0.5.0 hid the witness](upgraded-in-a-hold.md)
+- 2027-01-10 [A second that overtook its vote cost a view](seconds-after-a-hold.md)
 
 ### Measurements
 
@@ -757,6 +765,7 @@
 - 2027-01-08 [Where the slowest blocks wait](the-slowest-blocks.md)
 - 2027-01-08 [A wait for data is no slow machine](waiting-for-data.md)
 - 2027-01-09 [Slow errors and slow starts starved other shards](charging-for-wasted-lane-time.md)
+- 2027-01-10 [Work that follows capacity, and why an outage is still slow](work-that-follows-capacity.md)
 
 ### Fixes that were undone
 
@@ -811,6 +820,7 @@
 - 2027-01-10 [Numbers beyond what a double holds](numbers-beyond-doubles.md)
 - 2027-01-10 [A simulation's nodes pay once for each pairing](one-pairing-for-all-nodes.md)
 - 2027-01-10 [One statement for a block: parent, data and code](one-statement-for-a-block.md)
+- 2027-01-10 [The statement goes into the verdict](the-statement-in-the-verdict.md)
 
 ### Bugs
 
@@ -819,6 +829,12 @@
 - 2027-01-07 [One lying backer can be behind two rejections](one-backer-two-rejections.md)
 - 2027-01-07 [Rules that `genesis` took could break the promises](rules-that-break-promises.md)
 - 2027-01-09 [Addresses that were mended in the genesis file had no effect](addresses-in-a-continuation.md)
+
+## rules
+
+### Key decisions
+
+- 2027-01-10 [Windows, and the tries that they give to liars](windows.md)
 
 ## store
 
@@ -909,6 +925,7 @@
 - 2027-01-08 [Lines in the simulator](lines-in-the-simulator.md)
 - 2027-01-08 [Scenarios and audits for a set that changes](scenarios-that-resize.md)
 - 2027-01-08 [Sharing cores in the simulator](sharing-cores-in-the-simulator.md)
+- 2027-01-10 [A test network on a chain's own executor](a-chains-own-test-network.md)
 - 2027-01-10 [An attack that fits the bench](an-attack-that-fits-the-bench.md)
 - 2027-01-10 [Outages in a run's report](outages-in-a-run-s-report.md)
 
