@@ -55,7 +55,8 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Long proposals travel in coded pieces | [coded-proposals](coded-proposals.md) |
 | The link is the project's own, on UDP, with detours around cuts | [detours](detours.md), [link-repair](link-repair.md) |
 | A node finds its uplink's rate, and history takes the room that is left | [pacing](pacing.md), [room-for-history](room-for-history.md) |
-| The link holds back while all its echoes are late | [one-queue-for-all-lines](one-queue-for-all-lines.md), [holding-back-in-a-crowd](holding-back-in-a-crowd.md) |
+| One budget bounds what a node sends in answer to silence | [a-budget-for-upkeep](a-budget-for-upkeep.md), [one-queue-for-all-lines](one-queue-for-all-lines.md) |
+| Proposals go through validators near the leader, and a node that is behind fetches headers first | [near-helpers](near-helpers.md), [headers-first](headers-first.md) |
 
 ### Storage and recovery
 

@@ -21,3 +21,9 @@ With no liar, `f + 1` locks leave no quorum for a rival. With liars it takes `q`
 The first build halted for good, in its own test and in 3 of 424 new seeds. A holder that enters an era joins anew, finds its own finalize vote in the handover, and takes its record for rolled back.
 The mend is one line: count the held votes as covered. We never ran it. It would have been a second exception, in the very check that catches rollbacks, for time in half of a short window.
 A verdict that never changes comes before the minute, so the design was dropped, and the case is a known issue with a test.
+
+## Later: the wait for the dead
+
+Fault seed 201 drew this case with no backlog, and was late by 0.7 s. A slandered block was logged after 3.4 s of listening and 30 s of hold, and then waited 24 s of log time for two dead validators, which took 26 s.
+That wait had kept 36 s for a hold, with nothing for the listening. It now keeps 40 s, so a validator that has long been unheard has 20 s to save a block in place of 24.
+On paths of 20 to 200 ms such a block then waits 56 to 58 s. On paths of 300 ms, and behind a backlog, it is still late.
