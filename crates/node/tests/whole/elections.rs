@@ -212,3 +212,13 @@ async fn a_voter_that_no_newcomer_reaches_still_helps_to_end_the_era() {
     network.elect(0..4).await;
     network.until(Electorate::has_seated_one).await;
 }
+
+/// They have no link yet, and so no detours (`journal/newcomers-have-no-detours.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing came of it")]
+async fn known_issue_k68_newcomers_that_reach_one_validator_get_their_seats() {
+    let mut network = Electorate::of(4).await;
+    network.cluster.unreached = (1..4).map(first_address).collect();
+    network.elect(0..4).await;
+    network.until(Electorate::has_seated_one).await;
+}
