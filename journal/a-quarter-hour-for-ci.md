@@ -65,3 +65,38 @@ With one queue the run still took about 21 minutes, and two tests failed that ha
 The other was a test of the link's repairs, which has a virtual clock but for its fixture. By reading, that fixture takes the real time between making a link and its first echo for the round trip, which a starved thread makes long. It now uses one instant. That failure was not reproduced.
 
 **The guess about the follower was wrong.** Its test failed again in the third run, with no simulation beside it. It signed 120 blocks after its follower had started, on the follower's own thread, and made a whole committee for each. That took about as long as an upstream may be silent. It now signs them first. With ten copies on one core, the old test failed 9 times of 10, and the new one never. So the phases rest on less evidence than it seemed, and are worth trying without.
+
+## Without the phases
+
+`8fa6c1a0` ran with simulations beside the real clocks, on warm libraries. It took 26.8 minutes, but other work had 6 of the 32 cores throughout and 14 for the second half, so that is no fair time. Its CPU is a fair figure:
+
+| Part | CPU | Ended at |
+|---|---|---|
+| Builds | 6,570 s | 419 s |
+| `fault-seeds` | 13,572 s | 1,610 s |
+| `unit-tests`, `virtual-tests` | 4,617 s | 1,156 s |
+| `lints`, with cold libraries | 1,065 s | 1,039 s |
+| All else, with the 22 checks on a real clock | 6,895 s | 871 s; those at 735 s |
+| **Sum** | **32,719 s** | |
+
+**That is 17 minutes of 32 cores, so no schedule reaches the quarter of an hour.** The seeds had needed about 10,000 s before the pace of 250 ms. In a profile of ten seeds, BLS is about a third, and no function of our own has 1%. What is left is fake
+signatures, which would weaken the check, or fewer heights in a calm. The quick tier has still not been timed on an idle machine.
+
+One real clock failed for load: in `resizing`, each lane had 50 to 80 jobs waiting and got a quarter of a core. Our first guess was the simulations, and we nearly brought the phases back. But four threads at a lane's niceness got 0.33 and 0.31 cores alone, and
+0.33 and 0.32 beside 80 at `SCHED_IDLE`, on the same busy host. This kernel has `sched_autogroup_enabled`, under which niceness and idle priority count only inside one session of processes. Other sessions' jobs then compete with CI as equals, however nice they are. That is the likeliest cause, and the
+planner of that commit also asked more of the lanes. `resizing` now has eight cores kept for its ten lanes, not three.
+
+Five failures of that day were of tests or checks that a change had outdated.
+
+| Check | What it assumed |
+|---|---|
+| `planted-bugs` | That a bug is caught by the same message each time. Another seed reached the same audit first |
+| The piles' tests | Four views in a term. With two, a term had half the time to fail |
+| The fetcher's test of longer tries | A rest of 10 s, which an idle source no longer takes |
+| K14's test | That one seed stays late |
+| `lints` | It stopped at a stale index of the journal, and so never ran Clippy |
+
+## One launcher in each language
+
+In Python, `lab/nodes.py` now starts all networks of `lattice node`, with those of `lab.aged` and of `checker-load`, which was a shell script. Running `lab.aged newcomer` for that showed that it had hung since files without signing records must all answer.
+In Rust, `tests/cli/launch.rs` starts and ends the nodes and followers of the command's tests, where five types had done so. Three others stay: `lattice run` is the product's own, `lab/network.py` only places that on hosts, and the WebAssembly chain's drills must work when its folder is copied out.
