@@ -108,3 +108,15 @@ brought it from 102.7 to 60.1 s. With that day's changes to the planner its own 
 We guessed that the many who had claimed `no-data` all ran the same blocks first, and had each begin where it stands nearest the front. That gained nothing (59.9 and 61.8 s, against
 59.9 and 61.3): only about 30 honest validators have claimed on each block. The time goes into the backlog itself. Its 1,000 blocks take about 90 readings each, where 41 would do, although the
 skip list names nearly all the liars. The lanes are then full for 40 s.
+
+## The stores again, after the work on speed
+
+`store_drill.py` ran once more on `8fa6c1a0`, on seven real nodes and a busy host. All 88 blocks were accepted.
+
+| Store | Waits |
+|---|---|
+| Sound, 52 blocks meanwhile | 0.4 to 0.7 s |
+| 35 s for each request | 46 to 82 s |
+| One line; the same, newest first | 60 to 81 s; 19 to 47 s |
+| Locked for 70 s | 71 s |
+| Answers 503 for 120 s; never answers requests of the first 120 s | 121 to 122 s; 133 to 136 s |
