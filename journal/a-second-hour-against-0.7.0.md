@@ -44,7 +44,7 @@ or damaged disks. No good block was rejected, and no check failed but P5 on one 
 | Sheets | Four validators at 40 blocks a second through 69 faults, most of them kills. Four with 600 shards and bursts: 7,768 verdicts, and a longest wait of 40 s |
 | Liars inside the log | Forty processes at 40 blocks a second, with six censors, three equivocators, old and empty disks and a kill of all. Both audits passed |
 | Early reports | 2,494 random scenarios of 4 to 150 validators in the simulator broke no promise. Of 7,867 bad blocks, 1,938 were punished, against 1,857 under 0.6.0 |
-| Windows | The exact chance at 33 sizes from 345 to 1,998 is at most 4.8 × 10^−5 a day. We took the 810,000 seeds a day as given. No real network was large enough to sample |
+| Windows | The exact chance at 33 sizes from 345 to 1,998 is at most 4.8 × 10^−5 a day. We took the 810,000 seeds a day as given, and that count later proved too low. No real network was large enough to sample |
 | Short terms | 25 networks of 0.6.0 were killed node by node under load, among flapping links. The node that had served most stayed down or was wiped. All resumed in 31 to 34 s and replaced nothing. Four recorded runs upgraded amid disputes |
 | Rollbacks | Nine quorums went back to snapshots under load, and each was stopped by its one witness |
 
@@ -74,3 +74,29 @@ Each row ran once, and 0.6.0 was a debug build.
 
 We expected halved terms to let a node in doubt vote twice across an upgrade, and a new budget to starve detours among many dead peers. Neither showed.
 Our own checker raised 81 false alarms, since it knew neither that pages without reports omit `extension` nor that newcomers now judge open blocks.
+
+## After the fixes
+
+All four finds were mended. The scripts for 1 and 2 now pass on real processes. Finds 3 and 4 have tests, which we read and did not run. A damaged journal without `last-final` now needs `--give-up unknown` too.
+
+The recorded runs were then repeated with [chains](../docs/chains.md). Producers built on their own last block, made rivals, sent children before their parents, and went back to the head after a rejection. Motions set and removed heads.
+The checker replayed the heads by itself, and held each acceptance, orphan and proved head to them.
+
+| Build | Run | Result |
+|---|---|---|
+| `094590ed` | Two runs with chains: 2,162 verdicts, 79 faults, 7 handovers | All held |
+| `a3eb5278` | Chains at 25 blocks a second, with outages: 1,638 verdicts, 42 faults, 5 handovers | All held |
+| `a3eb5278` | An upgrade from 0.6.0 amid disputes, at a load average of 190 to 270 | **P5 broke.** 225 of 501 verdicts were late, by up to 62 s. None was wrong |
+| `a3eb5278` | The same seed, at a load average of about 40 to 140 | All held. The longest wait was 29 s |
+| `a3eb5278` | Forty processes at 250 blocks a second, on paths of 260 ms | **Not judged.** It fell minutes behind, and we ended it before its audit |
+| A build with prepared code, from minutes before `f62cf0a1` | Chains at 25 blocks a second: 2,635 verdicts, 35 faults, 3 handovers | All held |
+
+The two bad runs ran at the same time, as debug builds, beside other builds. Each of the upgrade's nodes got about a tenth of a core, and P5 assumes CPU to spare. That is the likely cause of both, but we did not run the large one again.
+No recorded run used the release's last commit.
+
+| Tried as a user | Result |
+|---|---|
+| A child behind a disputed parent | Its receipt, `explain` and the list of open blocks say that it waits, and its verdict follows its parent's |
+| A motion back to a head that an earlier one had set | **It did nothing, and exited with 0:** "these changes have passed already". The command compared it with past motions, though blocks move a head too. Mended, and run again |
+| 0.6.0's `submit`, `verify`, follower and Python client, on an upgraded network | They work. Its `explain` says of a new slash that a later protocol judged it |
+| The wasmtime example by its manual, among 10, with a quarter of the default code, on a build from before it landed | 300 verdicts, the wrong block punished, and the head proved from the genesis file. We tried no bad code, no settings and no second release |
