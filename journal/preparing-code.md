@@ -66,6 +66,9 @@ are those of a machine that gives a process an eighth of a core, and only the CP
 With the large code, `check-executor` found 0.8 ms for `begin_with`, which maps it, in a block of 71 ms. Two nodes were then restarted with the code's file taken away, and a third stopped. The next block
 was accepted in 1.14 s. Since 6.4 s is near the limit, the example now builds Cranelift without its assertions in that profile.
 
+A second run had that build, linked blocks and a calmer host. Again 10 of 10 were accepted. Preparing took 3.2 to 4.3 s of CPU on each node, the first block 4.03 s, and the other
+nine 0.50 to 0.76 s, against 0.46 to 0.50 s before the upgrade. `begin_with` took 0.6 ms of a block of 10 ms. The block after the restarts took 3.82 s.
+
 ## What is left
 
 - Lattice does not carry the code. A data source is told only the `Block`, so it can bring code only if the block's data names it.
