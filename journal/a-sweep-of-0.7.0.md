@@ -29,12 +29,12 @@ CI runs only 42 seeds of elections, and the halt shows in about one of 40. That 
 CI's own seeds 201 and 5000031 were late on `8fa6c1a0` in the same way as 10700006. A hold begins while an era's last batch is notarized, so it can only repeat that batch. Nothing is logged for 23 to 33 s, and log time stands
 still. A dispute then waits 24 to 35 s for dead validators, who look as if they had just been heard. The ledger cannot know that the block has used half of its minute.
 
-We thought of ending the wait for the unheard at 20 s, not 24. That would have mended only 201, which was 0.7 s late, and it gives up rescues of good blocks, which rank higher. What is left to try is to let an era's first batch
+The wait for the unheard [now ends at 20 s](an-era-that-ends-in-a-hold.md), not 24. That mends 201, which was 0.7 s late, and not the other two, and a good block loses 4 s in which it could be saved. What is left to try is to let an era's first batch
 say how long the last one waited, and count that toward the age of the blocks that it logs.
 
 ## Seeds that pass by a change of timing
 
-Seeds 300148, 10300049, 41100053, 41101879, 201, 5000031 and 10000085 have each been late on one commit and in time on a later one, **with no fix between.** They are not mended. For the same reason the tests of K14 and K15 now give their seed's
+Seeds 300148, 10300049, 41100053, 41101879, 5000031 and 10000085 have each been late on one commit and in time on a later one, **with no fix between.** They are not mended. For the same reason the tests of K14 and K15 now give their seed's
 faults a dozen timings, and expect one of those to be late. Two stories that must pass are near their limits too.
 
 | Story | Of other timings | Why |
