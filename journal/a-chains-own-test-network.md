@@ -24,7 +24,7 @@ A lane now asks its meter for its worker's figures and for how long to rest. Tha
 
 The wasmtime example's scenario ran once with 20 validators, on a host whose cores were all busy with other work. It has one linked shard at 200 ms, crashes, a cut and a pause.
 All 300 blocks got verdicts and every promise held. The invalid 50th block was rejected in 0.9 s, and its three backers were slashed. A client proved a head after the upgrade from the
-genesis file. Twenty compilers at once made the median wait 24.9 s and the longest 45.0 s, which says more about that host than about Lattice. The scenario's false objector did not object in that run. **It has not been run with its own 40 validators.**
+genesis file. Twenty compilers at once made the median wait 24.9 s and the longest 45.0 s, which says more about that host than about Lattice. In CI, which keeps cores for it, the median was 0.5 s and the p99 9.4 s, with one `overloaded` alarm. The scenario's false objector objected in neither run, and we have not found why. **It has not been run with its own 40 validators.**
 
 ## What is left
 
