@@ -10,7 +10,8 @@ test("900 validators fit a phone, and the legend counts what the table flags", a
   const { page } = await openTab(t, "about:");
   const example = join(dirname(LATTICE), "examples/roster");
   await page.setContent(execFileSync(example, { encoding: "utf8" }));
-  const rows = await page.locator("tbody tr").allInnerTexts();
+  assert.deepEqual(await page.locator("#executors td").allInnerTexts(), ["1.5.0", "772", "1.4.0", "128"]);
+  const rows = await page.locator("#validators tbody tr").allInnerTexts();
   assert.equal(rows.length, 900);
   assert.match(rows[0] ?? "", /down/);
   const legend = (await page.locator(".legend li").allInnerTexts()).map((text) => text.trim());
