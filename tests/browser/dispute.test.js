@@ -7,7 +7,7 @@ import { getJson, startNetwork } from "./network.js";
 
 const { node } = await startNetwork("tests/browser/dispute.toml");
 
-test("a backer that has only voted is not missing from an open dispute", async (t) => {
+test("a backer is not missing from an open dispute", async (t) => {
   const { page, problems } = await openTab(t, node);
   const { text, path } = await eventually(async () => {
     /** @type {{shard: number, slot: number, disputed_us: number | null}[]} */
@@ -17,10 +17,10 @@ test("a backer that has only voted is not missing from an open dispute", async (
     const path = `/blocks/${block.shard}/${block.slot}`;
     await page.goto(node + path);
     const text = (await page.locator("main").textContent()) ?? "";
-    // The plot's first row has no backer yet.
-    return /Estimates so far.*Backers0/s.test(text) ? { text, path } : undefined;
+    return /Estimates so far/.test(text) ? { text, path } : undefined;
   });
   assert.equal((await getJson(`${node}/v1${path}`)).backers.length, 1);
-  assert.match(text, /The rows count reports, and 0 of 1 backer sent one so far/);
+  // It may have reported before the dispute opened. The plot's first row agrees either way.
+  assert.match(text, /The rows count reports, and ([01]) of 1 backer sent one so far.*Backers\1/s);
   assert.deepEqual(problems, []);
 });

@@ -22,7 +22,7 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode, Milestone, Progress, alarm_cause},
 };
 use lattice_ledger::{Ledger, OpenBlock, Vote};
-use lattice_protocol::{Alarm, Evidence, Manifest, Rules, Verdict};
+use lattice_protocol::{Alarm, Evidence, Manifest, Role, Rules, Verdict};
 use maud::{Markup, html};
 
 pub async fn page(
@@ -113,9 +113,18 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
                 (block.backers.iter().filter(|&&id| block.has_reported(id)).count()) " of "
                 (counted(block.backers.len(), "backer")) " sent one so far."
             }
-            (plot::dispute(ledger.rules_of(block), &block.evidence))
+            (plot::dispute(ledger.rules_of(block), &with_backers_named(block)))
         } }
     }
+}
+
+/// A short block's backers get their role only with its verdict (N4).
+fn with_backers_named(block: &OpenBlock) -> Vec<Evidence> {
+    let named = |&report: &Evidence| match block.backers.contains(&report.validator) {
+        true => Evidence { role: Role::Backer, ..report },
+        false => report,
+    };
+    block.evidence.iter().map(named).collect()
 }
 
 fn waiting(title: Markup, block: &Manifest, progress: &Progress) -> Markup {
