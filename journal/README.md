@@ -30,6 +30,8 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | An open block goes to the new set at each handover | [a-blocks-judges](a-blocks-judges.md) |
 | Rules under which a promise cannot hold are refused | [safe-rules](safe-rules.md) |
 | Lack of data is never a verdict: a block is parked, and then lapses | [parking](parking.md) |
+| Lanes report before a dispute opens | [early-reports](early-reports.md), [the-floor-of-a-dispute](the-floor-of-a-dispute.md) |
+| A height's samples lie side by side, as far as the sampling bound affords | [windows](windows.md) |
 | No one is slashed for a block that an old release's lanes left open | [disputes-that-old-lanes-left-open](disputes-that-old-lanes-left-open.md) |
 
 ### Running blocks
@@ -51,6 +53,7 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Validators vote by locks, which lie in a signing record outside the data folder | [locks](locks.md), [record-in-two-blocks](record-in-two-blocks.md) |
 | Leaders are drawn by lot, and no one can choose a key that wins | [leaders](leaders.md), [ground-keys](ground-keys.md) |
 | Reports carry Ed25519 signatures that are checked in batches, and only votes use BLS | [signatures](signatures.md), [aggregation](aggregation.md), [budget-of-a-node](budget-of-a-node.md) |
+| A validator's vouches share one signature, and a leader has two views | [sheets](sheets.md), [cost-of-a-vouch](cost-of-a-vouch.md), [terms-of-two-views](terms-of-two-views.md) |
 | A quarter of the voters rest in each view | [spare-voters](spare-voters.md), [spares-and-long-batches](spares-and-long-batches.md) |
 | Long proposals travel in coded pieces | [coded-proposals](coded-proposals.md) |
 | The link is the project's own, on UDP, with detours around cuts | [detours](detours.md), [link-repair](link-repair.md) |
@@ -99,6 +102,7 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | CI builds first, and keeps cores for checks on a real clock | [a-quarter-hour-for-ci](a-quarter-hour-for-ci.md), [one-pairing-for-all-nodes](one-pairing-for-all-nodes.md) |
 | Audits judge verdicts against the truth, and waits count from the submission | [right-answers](right-answers.md), [wait-from-submission](wait-from-submission.md), [a-fifth-liar](a-fifth-liar.md) |
 | The simulator models lines and shared cores, and every gain is confirmed on real processes | [lines-in-the-simulator](lines-in-the-simulator.md), [cold-slices](cold-slices.md), [the-target-on-machines](the-target-on-machines.md) |
+| Each big change is followed by a table of where the time goes at full size | [where-the-time-goes](where-the-time-goes.md) |
 | What 0.6.0's fixes cost, and what its last runs showed | [what-0.6.0-cost](what-0.6.0-cost.md), [last-runs-for-0.6.0](last-runs-for-0.6.0.md) |
 
 ## Designs that were replaced

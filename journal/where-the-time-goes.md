@@ -242,3 +242,121 @@ A node's loop runs for 142 ms a second, and waits for a core for another 161. Ei
 
 **The next question** is how much of this is our hosts'. Real validators share no cores. So we run the final code on as many machines with eight cores each, which is about one core for each validator and the most that a machine of this pool has.
 If the waits stay, the product is at fault, and if they fall, the earlier tables overstate them.
+
+## On machines with twice the cores
+
+One run of each at `093b0dff`, on 120 machines of eight cores, with the same seeds. P1 to P7 held, and every bad block was punished. This build also lacks two changes that had lost: [proposing ahead](proposing-ahead.md),
+and [idle lanes in every crew](crews-before-seats.md). So the runs do not separate those from the cores, and they compare with no table above as a gain of the product.
+
+| | `8fa6c1a0`, four cores | `093b0dff`, eight | Goal |
+|---|---|---|---|
+| `world-storm`, p99 disputed / undisputed | 7.6 / 6.4 s | 4.2 / 3.3 s | 5 / 2.5 s |
+| A height: pause, travel, vote and quorum, ms | 116, 76, 186, 220 | 95, 78, 91, 90 | |
+| A loop runs, and lacks a core, ms a second | 142, 161 | 182, 27 | |
+| The median host and the busiest, % busy | 55, 98 | 35, 66 | Under 60 |
+| `world-outage`, p99 | 42.9 / 40.7 s | 32.8 / 24.7 s | 8 / 6 s |
+
+**In the storm, most of what was left was the wait for a core.** A median host that is 55% busy is already too busy, since its validators all work at the same moment. **The outage is the product's.**
+
+### The storm
+
+Disputed blocks, 42 traced: waits of 2.93 / 4.22 s, limits of 0.77 / 2.08 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.46 / 0.90 | 0.54 / 1.14 | 0.67 / 1.26 |
+| It is asked to run it | 992 | 0.88 / 1.57 | 0.92 / 1.64 | 1.08 / 2.43 |
+| It has the data | 992 | 1.04 / 1.72 | 1.14 / 1.84 | 1.32 / 2.61 |
+| A lane begins | 990 | 1.05 / 1.73 | 1.19 / 2.32 | 2.14 / 3.37 |
+| The lane answers | 974 | 1.33 / 2.18 | 1.72 / 2.88 | 2.77 / 4.77 |
+| It sees its answer in the log | 667 | 1.88 / 2.96 | 2.17 / 3.44 | 2.46 / 4.26 |
+| It sees the class | 993 | 1.74 / 3.00 | 1.87 / 3.08 | 1.94 / 3.53 |
+| It sees the dispute | 993 | 1.74 / 3.00 | 1.87 / 3.08 | 1.94 / 3.53 |
+| It reports | 971 | 1.43 / 2.22 | 1.88 / 2.95 | 2.77 / 4.77 |
+| It sees its report in the log | 669 | 1.89 / 3.00 | 2.38 / 3.43 | 2.50 / 4.26 |
+| It sees the verdict in the log | 993 | 2.68 / 3.76 | 2.72 / 3.83 | 2.94 / 4.54 |
+| The client has the verdict | | | | 2.93 / 4.22 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.49 | 0.49 |
+| Waiting to be asked | 0.43 | 0.44 |
+| Fetching data | 0.15 | 0.17 |
+| Waiting for a lane | 0.01 | 0.09 |
+| Running, or sharing its lane | 0.37 | 0.83 |
+| Waiting to be allowed to report, or running on | 0.10 | 0.14 |
+| Done, and waiting for others | 0.44 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.95 | 1.73 |
+
+Undisputed blocks, 188 traced: waits of 1.95 / 3.52 s, limits of 0.70 / 1.23 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.50 / 1.19 | 0.56 / 1.29 | 0.70 / 1.57 |
+| It is asked to run it | 41 | 0.51 / 1.20 | 0.57 / 1.68 | 0.68 / 1.84 |
+| It has the data | 41 | 0.66 / 1.39 | 0.78 / 1.87 | 0.89 / 2.04 |
+| A lane begins | 41 | 0.66 / 1.39 | 0.80 / 1.71 | 0.96 / 2.04 |
+| The lane answers | 41 | 0.74 / 1.43 | 0.93 / 1.83 | 1.19 / 2.44 |
+| It sees its answer in the log | 36 | 1.17 / 2.25 | 1.32 / 2.31 | 1.37 / 2.54 |
+| It sees the verdict in the log | 993 | 1.65 / 2.78 | 1.71 / 2.83 | 1.85 / 3.56 |
+| The client has the verdict | | | | 1.95 / 3.52 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.53 | 0.54 |
+| Waiting to be asked | 0.01 | 0.11 |
+| Fetching data | 0.15 | 0.20 |
+| Waiting for a lane | 0.01 | 0.06 |
+| Running, or sharing its lane | 0.08 | 0.22 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 0.20 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.93 | 1.67 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 44.8 | 67.7 | 79.9 |
+| A core, beside the lanes | 19.5 | 21.8 | 28.1 |
+| The uplink sending | 3.1 | 5.5 | 7.8 |
+| The disk syncing | 2.2 | 3.9 | 9.1 |
+
+A dispute's p99 is twice its limit, and an ordinary block's 2.7 times. The ordinary median block spends 0.5 s on its way into the log, 0.4 s on data and runs, 0.7 s until its answers have closed it, and 0.3 s until it is final at the client.
+So three-quarters are heights of 340 ms, of which distance is about half. The last tenth of its machines are last mainly because they are 1.7 times as slow.
+
+### The outage
+
+Undisputed blocks, 195 traced: waits of 8.08 / 26.00 s, limits of 0.69 / 1.16 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 1.74 / 20.21 | 2.12 / 20.75 | 2.99 / 27.69 |
+| It is asked to run it | 57 | 1.80 / 20.06 | 3.05 / 21.63 | 4.69 / 26.31 |
+| It has the data | 57 | 1.98 / 20.26 | 3.29 / 21.73 | 4.91 / 26.40 |
+| A lane begins | 53 | 3.17 / 21.53 | 5.42 / 23.88 | 7.11 / 26.42 |
+| The lane answers | 52 | 3.33 / 21.60 | 5.64 / 23.77 | 7.34 / 26.54 |
+| It sees its answer in the log | 46 | 4.56 / 22.85 | 6.07 / 24.26 | 6.73 / 24.34 |
+| It sees the verdict in the log | 993 | 7.32 / 25.15 | 7.91 / 50.14 | 9.57 / 57.08 |
+| The client has the verdict | | | | 8.08 / 26.00 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 5.15 | 5.45 |
+| Waiting to be asked | 0.17 | 0.27 |
+| Fetching data | 0.16 | 0.18 |
+| Waiting for a lane | 0.95 | 2.38 |
+| Running, or sharing its lane | 0.12 | 0.27 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 1.49 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 1.03 | 1.83 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 53.6 | 88.5 | 92.6 |
+| A core, beside the lanes | 21.6 | 25.6 | 35.8 |
+| The uplink sending | 3.2 | 6.5 | 10.4 |
+| The disk syncing | 1.5 | 2.7 | 7.8 |
+
+### What stands in the way
+
+- **Ordinary blocks** need five or six heights. Only running before logging would save some, and it has not been tried. A height's vote still takes 91 ms of checking, applying and waiting for pieces.
+- **An outage** leaves 90 to 200 verdicts a second for 30 s, while the mean lane is half idle and the slowest tenth is full. A block's slowest machines wait 2.4 s for a lane. Only a skip list moves work off them, and it [must be 20 terms old](work-that-follows-capacity.md).
+  Heights take 540 ms here, so that is twice the simulator's time. The backlog then waits at the door, which is most of the p99.
