@@ -359,4 +359,4 @@ Undisputed blocks, 195 traced: waits of 8.08 / 26.00 s, limits of 0.69 / 1.16 s.
 
 - **Ordinary blocks** need five or six heights. Only running before logging would save some, and it has not been tried. A height's vote still takes 91 ms of checking, applying and waiting for pieces.
 - **An outage** leaves 90 to 200 verdicts a second for 30 s, while the mean lane is half idle and the slowest tenth is full. A block's slowest machines wait 2.4 s for a lane. Only a skip list moves work off them, and it [must be 20 terms old](work-that-follows-capacity.md).
-  Heights take 540 ms here, so that is twice the simulator's time. The backlog then waits at the door, which is most of the p99.
+  Heights take 540 ms here, so by arithmetic that is 22 s, against the simulator's 15. The backlog then waits at the door, which is most of the p99.
