@@ -111,7 +111,9 @@ impl World<'_> {
                 && debt.since(self.swapped_at) < PROMISED
         };
         let servers = self.healed.iter().filter(|&&index| !is_new(index));
-        let served = servers.map(|&index| self.readers[index].verdicts).min();
+        let served_by = |&index: &usize| self.readers[index].verdicts;
+        // If elections have made every machine a new one, none is excused.
+        let served = servers.map(served_by).min().or(self.healed.iter().map(served_by).min());
         let is_awaited = |made: &&Made| {
             let decided = self.history.decided.get(&made.block);
             decided.map_or(!made.is_withheld, |decided| Some(decided.sequence) >= served)
