@@ -63,6 +63,10 @@
 - 2027-01-09 [`verify` refused true pages, and passed a file that lacked one](verify-wrong-both-ways.md)
 - 2027-01-09 [Five assumptions about libraries](what-libraries-do-not-promise.md)
 
+### Measurements
+
+- 2027-01-10 [What a network serves at 250 verdicts a second](serving-250-a-second.md)
+
 ## checker
 
 ### Key decisions
@@ -121,6 +125,7 @@
 - 2027-01-09 [Second review of the tests and checks that changed in 0.6.0](second-review-of-the-checks-for-0.6.0.md)
 - 2027-01-09 [Third review of the tests and checks that changed in 0.6.0](third-review-of-the-checks-for-0.6.0.md)
 - 2027-01-10 [A review of the checks that changed for 0.7.0](review-of-the-checks-for-0.7.0.md)
+- 2027-01-10 [A second review of the checks that changed for 0.7.0](second-review-of-the-checks-for-0.7.0.md)
 
 ## cli
 
@@ -359,6 +364,7 @@
 - 2027-01-08 [Three fault seeds that fail in 0.5.0](last-sweep-0.5.0.md)
 - 2027-01-08 [The last sweep of new fault seeds](last-sweep-of-fault-seeds.md)
 - 2027-01-09 [Five causes of late verdicts that stay open](rows-that-stay-late.md)
+- 2027-01-10 [A sweep of new fault seeds for 0.7.0](a-sweep-of-0.7.0.md)
 
 ### Reviews
 
@@ -440,6 +446,7 @@
 - 2027-01-09 [A sudden flood denied a working checker its dispute](sudden-flood.md)
 - 2027-01-10 [An election is one handover](an-election-is-one-handover.md)
 - 2027-01-10 [Disputes that old lanes left open](disputes-that-old-lanes-left-open.md)
+- 2027-01-10 [Reports before a dispute opens](early-reports.md)
 - 2027-01-10 [Parents and heads: only an acceptance waits](parents-and-heads.md)
 - 2027-01-10 [Lack of data is never a verdict](parking.md)
 
@@ -631,6 +638,8 @@
 
 - 2027-01-07 [Where a shared host's CPU goes](cpu-of-a-shared-host.md)
 - 2027-01-10 [What a vouch costs on its way to a vote, and the pace that it allows](cost-of-a-vouch.md)
+- 2027-01-10 [Twice the capacity of the lines](overload-on-thin-lines.md)
+- 2027-01-10 [Why `realistic` cannot take 2.5 s on 12 cores](the-floor-of-realistic.md)
 
 ### Reviews
 
@@ -666,6 +675,7 @@
 - 2027-01-09 [A first start of all validators had no hold](first-start-is-held.md)
 - 2027-01-09 [A first start gave its witness only 3 s](hold-at-a-first-start.md)
 - 2027-01-09 [Witnesses that hold no real certificate](witnesses-of-drafts.md)
+- 2027-01-10 [Proposals go through validators near the leader](near-helpers.md)
 - 2027-01-10 [Terms of two views](terms-of-two-views.md)
 
 ### Fixes that were undone
@@ -765,6 +775,7 @@
 - 2027-01-08 [Where the slowest blocks wait](the-slowest-blocks.md)
 - 2027-01-08 [A wait for data is no slow machine](waiting-for-data.md)
 - 2027-01-09 [Slow errors and slow starts starved other shards](charging-for-wasted-lane-time.md)
+- 2027-01-10 [Crews before seats, and what did not help](crews-before-seats.md)
 - 2027-01-10 [Work that follows capacity, and why an outage is still slow](work-that-follows-capacity.md)
 
 ### Fixes that were undone
@@ -953,6 +964,7 @@
 - 2027-01-09 [What the fixes cost on the main job](cost-of-the-fixes-for-0.6.0.md)
 - 2027-01-09 [The last runs before 0.6.0](last-runs-for-0.6.0.md)
 - 2027-01-09 [What the fixes of 0.6.0 cost on 900 processes](what-0.6.0-cost.md)
+- 2027-01-10 [The floor of a dispute's wait](the-floor-of-a-dispute.md)
 - 2027-01-10 [Where the time goes at full size](where-the-time-goes.md)
 
 ### Replaced since

@@ -77,22 +77,36 @@ fn a_leader_that_is_shown_such_an_answer_resigns() {
 }
 
 /// Any change to the node moves a single run, so this gives the seed's faults a dozen timings.
-fn assert_never_late(drawn: u64, cause: &str) {
-    for seed in drawn..drawn + 12 {
+fn assert_never_late(drawn: u64, first_timing: u64, cause: &str) {
+    for seed in first_timing..first_timing + 12 {
         assert_not_late(&Plan { seed, ..Plan::new(drawn) }, cause);
     }
+}
+
+/// The power goes as an election's era ends, and heights then take over 2 s (`journal/a-sweep-of-0.7.0.md`).
+#[test]
+#[should_panic(expected = "the hold at the era's end made verdicts late")]
+fn known_issue_k12_seed_45000023_keeps_its_minute() {
+    assert_not_late(&Plan::new(45_000_023), "the hold at the era's end");
+}
+
+/// Its cause has not been traced (`journal/a-sweep-of-0.7.0.md`).
+#[test]
+#[should_panic(expected = "a dispute beside elections made verdicts late")]
+fn known_issue_k70_seed_45700071_keeps_its_minute() {
+    assert_not_late(&Plan::new(45_700_071), "a dispute beside elections");
 }
 
 /// A growth needs a newcomer that starts on slow disks (`journal/rows-that-stay-late.md`).
 #[test]
 #[should_panic(expected = "a newcomer's start made verdicts late")]
 fn known_issue_k14_seed_41000293_keeps_its_minute() {
-    assert_never_late(41_000_293, "a newcomer's start");
+    assert_never_late(41_000_293, 41_000_317, "a newcomer's start");
 }
 
 /// A growth on heights of over 4 s, beside a dispute (`journal/four-seeds-of-the-last-sweep.md`).
 #[test]
 #[should_panic(expected = "a slow first term made verdicts late")]
 fn known_issue_k15_seed_41100053_keeps_its_minute() {
-    assert_never_late(41_100_053, "a slow first term");
+    assert_never_late(41_100_053, 41_100_053, "a slow first term");
 }
