@@ -37,3 +37,8 @@ run another. Versions differ in every rolling upgrade, so a difference alone say
 
 `tests/cli/own_executors/releases.rs` follows the trial's script on four real nodes: one is restarted on the old release, and 12 blocks follow. No status says "throttling",
 and the node names its version and the others'.
+
+## Throttling, once more
+
+One of two runs of CI still heard of throttling. The ledger flags a validator as often outvoted whatever the cause, and `status` blamed its CPU. It no longer does while the executor gets other results.
+The validator's page still names only lies and slowness for that flag.

@@ -5,6 +5,7 @@ use crate::{
 };
 use lattice_api::client::ClientError;
 use lattice_api::wire::{ExecutorStatus, Health, Margin, Status, ValidatorEntry, word};
+use lattice_execution::Fault;
 use lattice_node::Wait;
 use lattice_wording::parse_period;
 use serde::Serialize;
@@ -80,13 +81,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 impl Overview {
     /// Adds what the ledger holds against this validator to the node's own warnings.
     fn new(mut status: Status, standing: Option<ValidatorEntry>) -> Self {
-        status.warnings.extend(standing.iter().flat_map(flag_warnings).map(String::from));
+        let has_other_results =
+            status.executor.other_results > 0 || status.lane.fault == Some(Fault::Contradicted);
+        let flagged = standing.iter().flat_map(|own| flag_warnings(own, has_other_results));
+        status.warnings.extend(flagged.map(String::from));
         status.warnings.extend(status.margin.filter(|margin| margin.warning).map(near_bound));
         Self { status, standing }
     }
 }
 
-fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + use<> {
+/// An executor that gets other results is outvoted for that, which has its own warning.
+fn flag_warnings(
+    own: &ValidatorEntry,
+    has_other_results: bool,
+) -> impl Iterator<Item = &'static str> + use<> {
     let conditions = [
         (own.benched, "this validator is benched: it was slashed or contradicted"),
         (own.absent, "this validator counts as absent: the log has had nothing from it lately"),
@@ -104,7 +112,7 @@ fn flag_warnings(own: &ValidatorEntry) -> impl Iterator<Item = &'static str> + u
             "this validator is flagged as idle: check its executor, and that it gets blocks' data",
         ),
         (
-            own.work.often_outvoted,
+            own.work.often_outvoted && !has_other_results,
             "this validator keeps finding good blocks far too long: check its CPU for throttling",
         ),
         (own.work.often_refuted, "this validator's votes keep being refuted: check its executor"),
@@ -239,7 +247,6 @@ impl fmt::Display for Overview {
 mod tests {
     use super::*;
     use lattice_api::wire::Side;
-    use lattice_execution::Fault;
 
     fn printed(change: impl FnOnce(&mut Status)) -> String {
         let mut status = Status { ready: true, final_age_ms: Some(400), ..Status::default() };
