@@ -41,4 +41,4 @@ and the node names its version and the others'.
 ## Throttling, once more
 
 One of two runs of CI still heard of throttling. The ledger flags a validator as often outvoted whatever the cause, and `status` blamed its CPU. It no longer does while the executor gets other results.
-The validator's page still names only lies and slowness for that flag.
+The validator's page cannot see the executor's results, so it names an outdated one as a third cause of that flag.

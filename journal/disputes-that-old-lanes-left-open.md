@@ -44,3 +44,10 @@ These would spare A, and all of them spare B too.
 
 We had believed that only a stranger would send such a report again. But a node keeps its own entries for lost batches, and an upgraded one recovered its old plain
 reports from its journal, sent them once the block was back, and even signed them anew under a later key. It now drops them. So what is left takes someone who kept the report. A new key on either side ends the case, since a retired key's signature counts in no later era.
+
+## K3 is a choice, and no limit
+
+A tester (a model that wrote none of the code) found the argument above too strong. Only one of its two truths is a promise: none of P1 to P7 demands that a liar pays, so the first option keeps them all in both. That is right, and K3 is now among the chosen risks.
+
+We still did not take that option. It gives up two fixed parts of the verdict rule on every network that began before 0.5.0: that a checker's staked objection opens a dispute, and that every counted report is judged. It would do so for each block until someone rotates a key, and the same rotation already ends the risk.
+By the order of what gives way, P6 should win, so this is a debt. The tester found K4's argument sound.

@@ -121,7 +121,7 @@ fn work(work: Work) -> Markup {
         ]))
         @if work.idle { p { "It is idle: it reads no block, even when it is given time for the slowest machine." } }
         @if work.often_outvoted {
-            p { "It keeps finding good blocks far too long. It lies, or its machine is far slower on blocks than its probe shows." }
+            p { "It keeps finding good blocks far too long. It lies, its executor is outdated, or its machine is far slower on blocks than its probe shows." }
         }
         @if work.often_refuted {
             p { "Its votes keep being refuted in ways that no slowness explains: too short a time, or another result." }

@@ -369,6 +369,16 @@ fn known_issue_k31_a_third_that_claims_lanes_which_it_lacks_delays_only_the_firs
 }
 
 #[test]
+fn a_first_demonstration_among_ten_never_fills_the_bench() {
+    let mut scenario = BuiltIn::find("small").unwrap().scenario();
+    scenario.resize(10).unwrap();
+    scenario.duration = Duration::from_secs(80);
+    let summary = Summary::of(&records_of(scenario));
+    assert!(summary.promises_held && summary.whole.bad_punished == 2, "{summary}");
+    assert!(summary.slashes <= 3 && summary.alarms.values().all(|&it| it == 0), "{summary}");
+}
+
+#[test]
 fn a_long_first_demonstration_among_ten_ends_with_stake_in_every_seat() {
     let mut scenario = BuiltIn::find("small").unwrap().scenario();
     scenario.resize(10).unwrap();
