@@ -23,7 +23,7 @@ pub struct State {
     pub ledger: Arc<Ledger>,
     /// At a height of an earlier protocol, the ledger that its header commits to.
     frozen: Option<FrozenLedger>,
-    pub entries: Vec<Entry>,
+    pub entries: Arc<Vec<Entry>>,
     pub effects: Arc<Effects>,
     pub drift: Drift,
     /// Like the drift, it is no part of the agreed state. So no proposal or vote waits for it.
@@ -98,7 +98,7 @@ impl State {
             ledger,
             frozen,
             planner: LazyLock::new(Box::new(Planner::default)),
-            entries: Vec::new(),
+            entries: Arc::default(),
             effects: Arc::default(),
             drift: if header.height == 0 { Drift::none(now) } else { Drift::unknown(now) },
             verdicts,
@@ -195,7 +195,7 @@ impl State {
             verdict_root: verdicts.root(),
         };
         let state = Self::at(header, ledger, verdicts, drift.seen);
-        let effects = Arc::new(effects);
+        let (entries, effects) = (Arc::new(entries), Arc::new(effects));
         let (mut planner, ledger, news) =
             (Planner::clone(&self.planner), state.ledger.clone(), effects.clone());
         let plan = move || {
