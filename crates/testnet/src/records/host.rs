@@ -138,6 +138,7 @@ impl HostFigures {
         measurements.heights = Some(self.entries_by_height.len() as u64);
         (measurements.peaks, measurements.dropped) = (Some(self.peaks), Some(self.dropped));
         (measurements.height_times, measurements.strain) = (self.views.times(), Some(self.strain));
+        measurements.views = Some(self.views);
     }
 }
 

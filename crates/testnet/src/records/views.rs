@@ -3,20 +3,23 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// What happens in a view. A few voters note the second and third, and the leader the others.
+/// What happens in a view. A few voters note the steps from `Heard` to `Voted`, and the leader the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Step {
+    Building,
     Proposed,
     /// The proposal has come, or its first piece.
     Heard,
+    /// It is whole, and the voter's loop has come to it.
+    Checking,
     Voted,
     Notarized,
     Finalized,
 }
 
 /// The scenario's milliseconds at which each step of each view was noted.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Views(BTreeMap<u64, BTreeMap<Step, Vec<u64>>>);
 
 /// Means in milliseconds. The first five add up to the time of a height.
