@@ -34,3 +34,10 @@ give the newcomers' datagrams 20 ms to reproduce it.
 
 Until a quorum of the new set has signed for its history, a leaver's status says "keep this node running". So the wait needs all leavers to fail, or to stop against that advice, within about a
 round trip. One that comes back is enough: `one_leaver_that_comes_back_seats_all_who_missed_the_handover`. K7 is now under "What no design can do", with a test that is expected to fail.
+
+## A tester's check
+
+A tester (a model that wrote none of the code) found the two truths sound, and two of our sentences wrong.
+
+- **One leaver is not enough.** Only the leader that added up the finalize votes has the certificate, and our test restarts just that one. In three of three real runs on paths of 0.3 s, another leaver came back and seated no one. The right one seated all after its hold.
+- **Leavers do not serve the last batch's verdicts.** A follower of all four leavers never got the handover, even without kills. So to clients the old era is still in force, and the wait is an ordinary outage of the old set. The followers' page now says to name an upstream that stays.
