@@ -87,3 +87,9 @@ the stored networks in `tests/cli/released` caught it, which we had run only aft
 - Backers who lie for a block that is orphaned before anyone objects go free. That block can never be accepted, so they gain nothing.
 - A liar's plain report on a block that then waits makes that block unable to return after a lapse. Keeping the report would have made handovers wait for blocks outside the open ones.
 - A test network's producer follows its plan, so after a forced rejection of a good block the rest of that shard's run is orphans.
+
+## A child that lapsed at every height
+
+A second tester (a model that wrote none of the code) let a block lapse, built anew on the head, and then sent the lapsed block's child. It was logged and lapsed again at every height, and never got a verdict.
+Two places asked whether a lapsed parent still mattered. Admission said no, since the head had passed its slot, and the link said yes. The link now asks admission's question, so such a child is an orphan.
+Our test of a lapse had only sent the same chain again, though the manual advises building anew.

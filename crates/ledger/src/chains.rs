@@ -40,7 +40,7 @@ pub(crate) enum Link {
     Next,
     /// It is next once its ancestors have been accepted.
     Behind,
-    /// An ancestor has lapsed, and may be sent again.
+    /// An ancestor has lapsed, and may still become the head if it is sent again.
     Lapsed,
     Orphan,
 }
@@ -102,7 +102,9 @@ impl Blocks {
             Some(parent) if head.is_some() && self.is_undecided(block.shard, &parent) => {
                 cut_off.get(&(block.shard, parent.slot)).copied().unwrap_or(Link::Behind)
             }
-            Some(parent) if head.is_some() && self.has_lapsed(block.shard, &parent) => Link::Lapsed,
+            Some(parent) if self.lacks_parent(block) && self.has_lapsed(block.shard, &parent) => {
+                Link::Lapsed
+            }
             _ => Link::Orphan,
         }
     }

@@ -199,6 +199,26 @@ fn descendants_lapse_with_their_ancestor_and_all_can_come_back() {
 }
 
 #[test]
+fn descendants_of_a_lapsed_block_are_orphans_once_the_head_has_passed_it() {
+    let (mut net, blocks) = (linked(), chain(FIRST, 3));
+    send(&mut net, &blocks[..2]);
+    park(&mut net, blocks[0]);
+    approve(&mut net, &blocks[1..2]);
+    assert_eq!(net.wait(300).lapsed.len(), 2);
+    let anew = [child(FIRST, 4)];
+    send(&mut net, &anew);
+    assert_eq!(endings(&approve(&mut net, &anew)), [(4, "accept")]);
+
+    for descendant in [blocks[2], blocks[1]] {
+        let effects = send(&mut net, &[descendant]);
+        assert_eq!(
+            (endings(&effects), effects.lapsed),
+            (vec![(descendant.slot, "orphan")], vec![])
+        );
+    }
+}
+
+#[test]
 fn a_dispute_gets_its_verdict_even_if_the_parent_lapses() {
     let (mut net, blocks) = (linked(), chain(FIRST, 2));
     send(&mut net, &blocks);
