@@ -47,6 +47,9 @@ impl Ledger {
         }
         self.legacy.last_work =
             changes.iter().filter_map(Change::unseats).map(|id| (id, self.work(id))).collect();
+        if !changes.is_empty() {
+            self.tosses.end_era();
+        }
         let seats = self.seats.after(changes);
         let former = std::mem::replace(&mut self.seats, seats);
         self.rules = self.rules.after(changes);

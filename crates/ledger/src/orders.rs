@@ -2,13 +2,15 @@
 
 use crate::Ledger;
 use lattice_protocol::{Digest, Seats, ValidatorId};
-use lattice_rules::sampling::{Draw, Order, SkipList, windows};
+use lattice_rules::sampling::{Draw, Order, SkipList, TOSS_TERMS, windows};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// An order uses the first lists of the terms that lie so many before its own. To know a seed when
 /// they name a list, liars must lead 21 terms in a row. Slow heights and W12 make short terms.
 const LIST_TERMS: [usize; 2] = [20, 21];
+/// No list from after a toss's call may come into use while that gives the seeds.
+const _: () = assert!(TOSS_TERMS <= LIST_TERMS[0] as u64 + 1);
 /// Or those of so many heights before it, if they are newer: no term has over four.
 const LIST_AGES: [usize; 2] = [80, 84];
 
@@ -69,17 +71,29 @@ impl Orders {
         self.lists.truncate(LIST_AGES[1] + 1);
     }
 
-    /// Those of this height. Nothing that a producer chooses goes into them.
-    pub fn draw(&self, seats: &Seats, margin: u16, last: SkipList) -> Windows {
-        let seed = Digest::of(&[b"lattice-order\0", &self.seed.0]);
+    /// Those of this height. Nothing that a producer chooses goes into them. A `toss` gives the seed, and
+    /// takes the older list's walk.
+    pub fn draw(
+        &self,
+        seats: &Seats,
+        margin: u16,
+        last: SkipList,
+        toss: Option<(Digest, &SkipList)>,
+    ) -> Windows {
+        let seed = Digest::of(&[b"lattice-order\0", &toss.map_or(self.seed, |(seed, _)| seed).0]);
+        let walks = self.walks(seats, toss.map(|(_, list)| list));
+        let draw = Draw { seed, seats: seats.clone(), last, walks, start: 0 };
+        Windows { shuffle: draw.into(), count: windows(seats, margin) }
+    }
+
+    fn walks(&self, seats: &Seats, tossed: Option<&SkipList>) -> [SkipList; 3] {
         let none = SkipList::new(seats, []);
         let [newer, older] = [0, 1].map(|walk| {
             let mut starts = (0..LIST_AGES[walk]).filter(|age| self.term_starts >> age & 1 == 1);
             let age = starts.nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]);
-            self.lists.get(age).unwrap_or(&none).clone()
+            self.lists.get(age).unwrap_or(&none)
         });
-        let draw = Draw { seed, seats: seats.clone(), last, walks: [none, newer, older], start: 0 };
-        Windows { shuffle: draw.into(), count: windows(seats, margin) }
+        [&none, newer, tossed.unwrap_or(older)].map(SkipList::clone)
     }
 
     /// A list's length and weights follow from the set, and these are still to be used.
@@ -95,6 +109,11 @@ impl Orders {
 }
 
 impl Ledger {
+    /// The lists of the last height's orders.
+    pub fn lists_in_use(&self) -> [SkipList; 3] {
+        self.orders.walks(&self.seats, self.tosses.in_force().map(|(_, list)| list))
+    }
+
     /// O1: those who come last in a new order, so that no list need name them.
     pub fn last_in_orders(&self) -> SkipList {
         self.roster.caught(&self.seats)

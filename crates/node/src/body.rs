@@ -2,7 +2,7 @@
 
 use crate::petitions::fit_a_batch;
 use bytes::Bytes;
-use lattice_ledger::{max_signatures, max_vouches};
+use lattice_ledger::{TOSS_LISTS, max_signatures, max_vouches};
 use lattice_protocol::{
     Beacon, BlockReading, BlockRef, Committee, Digest, Entry, Link, Petition, Reading, Report,
     Seats, Secret, Sheet, Signature, Signed, Signers, ValidatorId,
@@ -16,8 +16,10 @@ pub const MAX_BODY_BYTES: usize = 768 << 10;
 const LONGEST_ENTRY_BYTES: usize = 149;
 const LONGEST_PARENT_BYTES: usize = 69;
 const LONGEST_CODE_BYTES: usize = 37;
-/// The most petitions, the beacon and the skipped validators.
-const MOST_OTHER_BYTES: usize = 32 << 10;
+/// What a coin takes beyond that block.
+const FURTHER_COIN_BYTES: usize = 25;
+/// The most petitions, the beacon and the lists.
+const MOST_OTHER_BYTES: usize = 34 << 10;
 /// A line of a sheet whose numbers are the largest, and its block in the table.
 const LONGEST_LINE_BYTES: usize = 66;
 
@@ -36,6 +38,8 @@ pub struct Body {
     pub puts_off_changes: bool,
     /// It counts only in this protocol's first height. See [`lattice_ledger::Ledger::has_motion_outdated_by`].
     pub drops_doubtful_motions: bool,
+    /// The lists for which the leader calls a toss, if any (O4).
+    pub toss: Vec<Vec<ValidatorId>>,
 }
 
 /// Reports or readings of one block name it once, which saves a third.
@@ -141,6 +145,7 @@ struct Packed {
     is_crowded: bool,
     puts_off_changes: bool,
     drops_doubtful_motions: bool,
+    toss: Vec<Signers>,
 }
 
 impl Body {
@@ -163,6 +168,7 @@ impl Body {
             is_crowded,
             puts_off_changes: false,
             drops_doubtful_motions: false,
+            toss: Vec::new(),
         };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
@@ -175,6 +181,12 @@ impl Body {
     /// Likewise.
     pub fn dropping_doubtful_motions(bytes: &[u8]) -> Bytes {
         Self::amended(bytes, |packed| Packed { drops_doubtful_motions: true, ..packed })
+    }
+
+    /// Likewise.
+    pub fn calling_a_toss(bytes: &[u8], lists: &[Vec<ValidatorId>]) -> Bytes {
+        let toss = lists.iter().map(|names| names.iter().copied().collect()).collect();
+        Self::amended(bytes, |packed| Packed { toss, ..packed })
     }
 
     fn amended(bytes: &[u8], amend: impl FnOnce(Packed) -> Packed) -> Bytes {
@@ -193,7 +205,11 @@ impl Body {
             is_crowded,
             puts_off_changes,
             drops_doubtful_motions,
+            toss,
         } = postcard::from_bytes(bytes).ok()?;
+        if toss.len() > TOSS_LISTS {
+            return None;
+        }
         for (block, reports) in reports {
             entries.extend(reports.into_iter().map(|(validator, reading, signature)| {
                 Entry::Report(Signed { message: Report { validator, block, reading }, signature })
@@ -217,6 +233,7 @@ impl Body {
             is_crowded,
             puts_off_changes,
             drops_doubtful_motions,
+            toss: toss.iter().map(|names| names.iter().collect()).collect(),
         })
     }
 
@@ -225,6 +242,7 @@ impl Body {
         self.beacon.is_of(draw_key, committee.history(), view)
             && self.signatures() <= max_signatures(committee.rules())
             && self.vouches() <= max_vouches(committee.rules())
+            && self.coins() <= committee.seats().faulty() + 1
             && !self.is_padded()
             && self.skips_few_enough(committee.seats())
             && self.are_entries_signed(committee)
@@ -241,6 +259,11 @@ impl Body {
         self.sheets.iter().map(|sheet| sheet.message.lines.len()).sum()
     }
 
+    /// Each costs as much to check as thirty signatures.
+    fn coins(&self) -> usize {
+        self.entries.iter().filter(|entry| matches!(entry, Entry::Coin(_))).count()
+    }
+
     fn signatures(&self) -> usize {
         self.entries.len() - self.vouches() + self.sheets.len()
     }
@@ -252,6 +275,7 @@ impl Body {
                 message.parent.map_or(0, |_| LONGEST_PARENT_BYTES)
                     + message.code.map_or(0, |_| LONGEST_CODE_BYTES)
             }
+            Entry::Coin(_) => FURTHER_COIN_BYTES,
             _ => 0,
         };
         let needed = self.signatures() * LONGEST_ENTRY_BYTES

@@ -11,38 +11,62 @@ use lattice_protocol::{Digest, ValidatorId};
 /// A place in every list.
 const ALWAYS: u64 = 1 << 16;
 
-/// The skip list that an honest leader names, sorted: the late, and the slow in the room that those leave.
-pub(crate) fn skip_list(
-    settings: &Settings,
-    ledger: &Ledger,
-    forecast: &Forecast,
-    lateness: &Lateness,
-) -> Vec<ValidatorId> {
-    let (seats, mut named) = (ledger.seats(), lateness.named.clone());
-    let room = seats.faulty().saturating_sub(named.len()) as u64;
-    let last = ledger.last_in_orders();
-    let others =
-        Vec::from_iter(seats.ids().filter(|&id| !lateness.is_named(id) && !last.skips(id)));
-    let runs = u64::from(accepting_margin(ledger.rules())).min(seats.majority() as u64);
-    let share_ppm = forecast.demand_ppm * runs / others.len() as u64;
-    let loads_ppm = Vec::from_iter(others.iter().map(|&id| forecast.load_us(id, share_ppm)));
-    let usual_ppm = *loads_ppm.clone().select_nth_unstable(others.len() / 2).1;
-    let parts_above = |most_ppm: u64| {
-        loads_ppm.iter().map(move |&ppm| ppm.saturating_sub(most_ppm) * ALWAYS / ppm.max(1))
-    };
-    let mut most_ppm = settings.easy_load.of(1_000_000).max(settings.uneven_load.of(usual_ppm));
-    // Where the room does not reach, all who are spared are left with the same load.
-    while parts_above(most_ppm).sum::<u64>() > room * ALWAYS {
-        most_ppm += 1 + most_ppm / 32;
+/// What honest leaders' lists name: the late, and the slow in the room that those leave.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Relief {
+    /// In what part of the lists each of them is, by validator.
+    parts: Vec<(ValidatorId, u64)>,
+}
+
+impl Relief {
+    pub fn new(
+        settings: &Settings,
+        ledger: &Ledger,
+        forecast: &Forecast,
+        lateness: &Lateness,
+    ) -> Self {
+        let (seats, last) = (ledger.seats(), ledger.last_in_orders());
+        let room = seats.faulty().saturating_sub(lateness.named.len()) as u64;
+        let others =
+            Vec::from_iter(seats.ids().filter(|&id| !lateness.is_named(id) && !last.skips(id)));
+        let runs = u64::from(accepting_margin(ledger.rules())).min(seats.majority() as u64);
+        let share_ppm = forecast.demand_ppm * runs / others.len() as u64;
+        let loads_ppm = Vec::from_iter(others.iter().map(|&id| forecast.load_us(id, share_ppm)));
+        let usual_ppm = *loads_ppm.clone().select_nth_unstable(others.len() / 2).1;
+        let parts_above = |most_ppm: u64| {
+            loads_ppm.iter().map(move |&ppm| ppm.saturating_sub(most_ppm) * ALWAYS / ppm.max(1))
+        };
+        let mut most_ppm = settings.easy_load.of(1_000_000).max(settings.uneven_load.of(usual_ppm));
+        // Where the room does not reach, all who are spared are left with the same load.
+        let overflows = |ppm| parts_above(ppm).sum::<u64>() > room * ALWAYS;
+        if overflows(most_ppm) {
+            let mut sorted_ppm = loads_ppm.clone();
+            sorted_ppm.sort_unstable();
+            most_ppm = sorted_ppm[sorted_ppm.partition_point(|&ppm| overflows(ppm))];
+        }
+        let slow = others.iter().copied().zip(parts_above(most_ppm)).filter(|&(_, part)| part > 0);
+        let mut parts = Vec::from_iter(lateness.named.iter().map(|&id| (id, ALWAYS)).chain(slow));
+        parts.sort_unstable();
+        Self { parts }
     }
-    // Systematic sampling from a random start, so that no list overflows.
-    let [high, low, ..] = Digest::of(&[&ledger.now_us().to_be_bytes()]).0;
-    let mut owed = u64::from(u16::from_be_bytes([high, low]));
-    for (&id, part) in others.iter().zip(parts_above(most_ppm)) {
-        owed += part;
-        named.extend((owed >= ALWAYS).then_some(id));
-        owed %= ALWAYS;
+
+    /// For the batch after this log time.
+    pub fn list_at(&self, now_us: u64) -> Vec<ValidatorId> {
+        let [high, low, ..] = Digest::of(&[&now_us.to_be_bytes()]).0;
+        self.list_from(u16::from_be_bytes([high, low]).into())
     }
-    named.sort_unstable();
-    named
+
+    /// So many, which together spare each its part.
+    pub fn even_lists(&self, count: usize) -> Vec<Vec<ValidatorId>> {
+        (0..count as u64).map(|nth| self.list_from(nth * ALWAYS / count as u64)).collect()
+    }
+
+    /// Systematic sampling, so that no list overflows. It is sorted.
+    fn list_from(&self, mut owed: u64) -> Vec<ValidatorId> {
+        let is_due = |&&(_, part): &&(ValidatorId, u64)| {
+            owed = owed % ALWAYS + part;
+            owed >= ALWAYS
+        };
+        self.parts.iter().filter(is_due).map(|&(id, _)| id).collect()
+    }
 }

@@ -1,18 +1,28 @@
-//! When a leader ends its term after one height (W12).
+//! How leaders bring a skip list into use when many validators have just failed (W12).
 //!
-//! A skip list comes into use once it is 20 terms old, and until then every block walks past the
-//! missing. Short terms bring it sooner. But each term is also a try for liars to lead 20 in a row, so
-//! they have a budget.
+//! Until then every block walks past the missing. A toss takes a few heights, but any validator that is asked
+//! can spoil it. The list must then become 20 terms old, and leaders end their terms after one height. Each
+//! term is also a try for liars to lead 20 in a row, so short ones have a budget.
 
-use crate::{forecast::Forecast, lateness::Lateness, settings::Settings};
+use crate::{
+    forecast::Forecast,
+    lateness::Lateness,
+    settings::{Fraction, Settings},
+};
 use lattice_ledger::{Ledger, SkipList};
 
 /// A list of no more saves too few runs.
-const FEW_NAMES: usize = 8;
+const FEW_NAMES: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Terms {
+    pub wants_a_toss: bool,
+    /// Of the open toss.
+    missing_coins: usize,
+    last_coin_us: u64,
     pub are_short: bool,
+    /// Since when the lists in use have lacked many.
+    lacking_since_us: Option<u64>,
     /// For so many heights, the short terms of late have yet to be earned back.
     owed_heights: u64,
 }
@@ -25,6 +35,25 @@ impl Terms {
         forecast: &Forecast,
         lateness: &Lateness,
     ) {
+        let (now_us, unskipped) = (ledger.now_us(), unskipped(ledger, lateness));
+        let lacks = |part: Fraction| {
+            unskipped as u64 > FEW_NAMES.max(part.of(ledger.seats().faulty() as u64))
+        };
+        let has_run_out = |since_us| now_us > since_us + forecast.span_us(settings.toss_lasts);
+        let missing = ledger.open_toss().map_or(0, |toss| toss.awaited.len());
+        if std::mem::replace(&mut self.missing_coins, missing) != missing {
+            self.last_coin_us = now_us;
+        }
+        // With no coin at all, its call is not final yet, and another would fare no better.
+        let is_spoilt = missing <= ledger.seats().faulty()
+            && now_us > self.last_coin_us + forecast.span_us(settings.last_coins);
+        let in_force = ledger.toss_in_force();
+        self.wants_a_toss = lacks(in_force.map_or(settings.toss_from, |_| settings.next_toss_from))
+            && ledger.may_call_toss()
+            && (missing == 0 || is_spoilt);
+        let since_us = self.lacking_since_us.unwrap_or(now_us);
+        self.lacking_since_us = lacks(settings.toss_from).then_some(since_us);
+
         self.owed_heights = self.owed_heights.saturating_sub(1);
         // A change of leader costs the log a round of votes. The longer height that follows has the
         // fuller batch, and that alone must not end short terms.
@@ -34,16 +63,15 @@ impl Terms {
             < settings.short_terms_max * settings.heights_a_short_term
             && forecast.full_percent > settings.short_terms_from.of(100)
             && has_log_room
-            && do_new_orders_lack(ledger, lateness);
+            && self.lacking_since_us.is_some_and(has_run_out);
         self.owed_heights += if self.are_short { settings.heights_a_short_term } else { 0 };
     }
 }
 
-/// The merely late keep changing, so no list would catch up with them.
-fn do_new_orders_lack(ledger: &Ledger, lateness: &Lateness) -> bool {
+/// How many of the silent the best list in use fails to skip. The merely late keep changing, so no list would
+/// catch up with them.
+fn unskipped(ledger: &Ledger, lateness: &Lateness) -> usize {
     let silent = lateness.named.iter().filter(|&&id| lateness.is_silent(id));
-    let few = FEW_NAMES.max(ledger.seats().faulty() / 4);
-    let lacks_many = |list: &SkipList| silent.clone().filter(|&&id| !list.skips(id)).count() > few;
-    let newest = ledger.open_blocks().max_by_key(|open| open.logged_us);
-    newest.is_some_and(|open| open.order.walks.iter().all(lacks_many))
+    let lacking = |list: SkipList| silent.clone().filter(|&&id| !list.skips(id)).count();
+    ledger.lists_in_use().into_iter().map(lacking).min().unwrap_or(0)
 }

@@ -69,9 +69,16 @@ fn silence_weight(liars: u64, pool: u64, has_list: bool) -> u32 {
     (weight as u32).max(APPROVAL_WEIGHT) + u32::from(has_list)
 }
 
-/// Liars see about 1,380,000 heights' seeds a day at a height every 250 ms (`journal/windows.md`). If they
+/// O4: a toss gives the seeds for so many terms, from that of its call.
+pub const TOSS_TERMS: u64 = 21;
+/// Each lets liars see further seeds, so one call is earned in this time,
+pub const TOSS_EVERY_US: u64 = 300_000_000;
+/// and so many can be saved up. An outage takes two to four.
+pub const TOSSES_IN_A_ROW: u64 = 8;
+
+/// Liars see about 1,400,000 heights' seeds a day at a height every 250 ms (`journal/windows.md`). If they
 /// win on one seed in so many, by any of its orders and walks, that makes the chance a day of `docs/protocol.md`.
-const SEEDS_FOR_A_WIN: u128 = 28_000_000_000;
+const SEEDS_FOR_A_WIN: u128 = 28_400_000_000;
 /// They share little more than they would if each block had its own.
 const MOST_WINDOWS: u128 = 64;
 /// With fewer, a few validators would get all of a height's blocks. A network that cannot afford so

@@ -1,6 +1,7 @@
 use lattice_protocol::{Digest, Rules, Seats};
 use lattice_rules::sampling::{
-    APPROVAL_WEIGHT, Draw, Order, SkipList, accepting_margin, affords_the_quick_pace, windows,
+    APPROVAL_WEIGHT, Draw, Order, SkipList, TOSS_EVERY_US, TOSS_TERMS, TOSSES_IN_A_ROW,
+    accepting_margin, affords_the_quick_pace, windows,
 };
 
 /// The exact chance that some prefix of a random order has `margin`, if every colluder approves,
@@ -32,20 +33,38 @@ fn chance_of_passing(rules: &Rules, skipped: u16, margin: u16) -> f64 {
     passed
 }
 
-/// The seeds that liars see in a day of honest terms with heights of `pace_s`.
+/// The chance that just so many of the liars' tickets for a term beat the best honest one.
+fn chance_of_tickets(count: usize) -> f64 {
+    2.0 / 3.0 * 3f64.powi(-(count as i32))
+}
+
+/// The seeds that one toss adds: two views for each ticket with which liars can lead while it lasts. They
+/// choose when to call it, so this takes the best of a whole day's `terms`, by the union bound.
+fn seeds_of_a_toss(terms: f64) -> f64 {
+    const MOST: usize = 200;
+    let with_a_term = |sums: Vec<f64>, _| {
+        let sum = |all| (0..=all).map(|k| sums[all - k] * chance_of_tickets(k)).sum();
+        (0..MOST).map(sum).collect()
+    };
+    let sums = (1..TOSS_TERMS).fold(Vec::from_iter((0..MOST).map(chance_of_tickets)), with_a_term);
+    2.0 * (1..MOST).map(|least| (terms * sums[least..].iter().sum::<f64>()).min(1.0)).sum::<f64>()
+}
+
+/// The seeds that liars see in a day of honest terms with heights of `pace_s`, and with every toss that can be called.
 fn seeds_a_day(pace_s: f64) -> f64 {
-    // Just `k` of their tickets beat the best honest one with this chance.
-    let chance = |k: i32| 2.0 / 3.0 * 3f64.powi(-k);
-    let mean = |of: fn(f64) -> f64| (1..60).map(|k| chance(k) * of(k.into())).sum::<f64>();
+    let mean =
+        |of: fn(f64) -> f64| (1..60).map(|k| chance_of_tickets(k) * of(k as f64)).sum::<f64>();
     // They could go on by any of those, or by a term without a first view. They see where each way leads,
     // and need not take it.
     let tickets = mean(|k| k) / (1.0 - mean(|k| k + 1.0));
-    (1.0 + tickets) * 86_400.0 / pace_s
+    let (heights, tosses) = (86_400.0 / pace_s, 86_400_000_000 / TOSS_EVERY_US + TOSSES_IN_A_ROW);
+    (1.0 + tickets) * heights + tosses as f64 * seeds_of_a_toss(heights / 2.0)
 }
 
 /// `docs/protocol.md` builds its chance a day on these figures.
 #[test]
 fn a_third_passes_a_bad_block_too_rarely_to_matter() {
+    println!("{:.0} seeds a day, and {:.0} a toss", seeds_a_day(0.25), seeds_of_a_toss(172_800.0));
     // The largest network with each margin, and sizes at which the number of windows binds.
     for validators in [100, 345, 630, 750, 810, 900, 948, 1023, 1248, 1650, 1998] {
         // An upgraded network keeps these checkers at any size.

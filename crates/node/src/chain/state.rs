@@ -137,6 +137,7 @@ impl State {
         if body.is_crowded {
             effects.alarms.extend(ledger.note_crowding());
         }
+        ledger.call_toss(&body.toss);
         if body.puts_off_changes {
             ledger.put_off_changes(self.header.height + 1);
         }

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "5e096f6707e2d6a7a550a3a24c04ebc7779605c51249b395262cfe113d9685e9"),
+        (6, "f4ebfc7226f77ae9ba078a4ff8570e08875b3e4e463e466f5a8baebe348c3384"),
         "once a version is released, another digest needs another version"
     );
 }

@@ -15,3 +15,4 @@ mod piles;
 mod sheets;
 mod snapshots;
 mod spares;
+mod tosses;

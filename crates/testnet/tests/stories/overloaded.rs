@@ -46,9 +46,13 @@ fn known_issue_k48_starved_lanes_lose_no_good_block_to_a_false_objection() {
             { at = '5s', kind = 'lag', group = 'starved', delay = '40s' },
             { at = '5s', kind = 'false-timeouts', group = 'liar', per_minute = 10 },
         ]";
-    let records = simulate(Plan::new(Scenario::parse(text).unwrap()), Timing::default());
-    let summary = Summary::of(&records);
-    assert_eq!(summary.honest_slashed, 0, "{summary}");
-    let has_run_out = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::NoQuorum));
-    assert!(!has_run_out, "a good block ran out of its window\n{summary}");
+    // On some seeds the liar gets no seat in time to object.
+    let scenario = Scenario::parse(text).unwrap();
+    for seed in (scenario.seed..).take(4) {
+        let records = simulate(Plan::new(Scenario { seed, ..scenario.clone() }), Timing::default());
+        let summary = Summary::of(&records);
+        assert_eq!(summary.honest_slashed, 0, "{summary}");
+        let has_run_out = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::NoQuorum));
+        assert!(!has_run_out, "a good block ran out of its window\n{summary}");
+    }
 }

@@ -44,6 +44,8 @@ const ENTRY_US: u64 = 2;
 pub const CHOOSING_US: u64 = 1;
 /// The plan that follows a batch, for each of its entries. It is made after the vote.
 pub const PLANNING_US: u64 = 1;
+/// Checking the proof of a coin.
+const COIN_US: u64 = 200;
 /// What an empty batch costs besides.
 pub const BATCH_US: u64 = 500;
 /// Checking the leader's signature on a proposal or a piece.
@@ -60,5 +62,6 @@ pub fn batch_us(entries: &[Entry]) -> u64 {
         a.is_in_a_sheet() && b.is_in_a_sheet() && a.validator() == b.validator()
     };
     let signatures = entries.chunk_by(share_a_sheet).count() as u64;
-    BATCH_US + SIGNATURE_US * signatures + ENTRY_US * entries.len() as u64
+    let coins = entries.iter().filter(|entry| matches!(entry, Entry::Coin(_))).count() as u64;
+    BATCH_US + SIGNATURE_US * signatures + COIN_US * coins + ENTRY_US * entries.len() as u64
 }
