@@ -29,5 +29,8 @@ genesis file. Twenty compilers at once made the median wait 24.9 s and the longe
 ## What is left
 
 - The blocks are fixed before the run. If a liar forces a good block's rejection, its descendants are all orphans, since no producer builds anew.
-- A good block whose parent is wrong in the file is an orphan, which the audit allows.
 - `sim` and `sweep` cannot run real code, and say so.
+
+## Wrong links in the file
+
+We had let a good block with a wrong parent be an orphan. A tester (a model that wrote none of the code) changed one digest in a file of nine good blocks: eight were rejected, and the run said that all promises held. A missing parent took 70 s, and was blamed on the network. Such a file is now refused before anything starts.

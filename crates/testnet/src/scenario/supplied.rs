@@ -1,5 +1,7 @@
 //! Blocks that a chain has made for a run on its own executor.
 
+mod links;
+
 use super::{Hardware, Scenario, values::Period};
 use crate::{plan::Truth, records::files};
 use anyhow::{Result, ensure};
@@ -26,7 +28,8 @@ impl Scenario {
         let (blocks, name) = (files::read_lines::<Supplied>(file)?, file.display());
         ensure!(!blocks.is_empty(), "{name} has no blocks");
         let (shards, mut taken) = (self.shards_in_the_end(), BTreeSet::new());
-        for Manifest { shard, slot, .. } in blocks.iter().map(|it| it.block) {
+        let manifests = Vec::from_iter(blocks.iter().map(|it| it.block));
+        for &Manifest { shard, slot, .. } in &manifests {
             ensure!(
                 shard < shards,
                 "{name} has a block of shard {shard}, and the scenario has only {shards} shards"
@@ -35,6 +38,9 @@ impl Scenario {
                 taken.insert((shard, slot)),
                 "{name} has two blocks for shard {shard}, slot {slot}"
             );
+        }
+        if let Some((Manifest { shard, slot, .. }, flaw)) = links::first_flaw(&manifests) {
+            anyhow::bail!("{name}, shard {shard}, slot {slot}: {flaw}");
         }
         let Hardware { lanes, most_lanes, core_share, .. } = self.hardware;
         let alike = Hardware {
