@@ -360,3 +360,8 @@ Undisputed blocks, 195 traced: waits of 8.08 / 26.00 s, limits of 0.69 / 1.16 s.
 - **Ordinary blocks** need five or six heights. Only running before logging would save some, and it has not been tried. A height's vote still takes 91 ms of checking, applying and waiting for pieces.
 - **An outage** leaves 90 to 200 verdicts a second for 30 s, while the mean lane is half idle and the slowest tenth is full. A block's slowest machines wait 2.4 s for a lane. Only a skip list moves work off them, and it [must be 20 terms old](work-that-follows-capacity.md).
   Heights take 540 ms here, so by arithmetic that is 22 s, against the simulator's 15. The backlog then waits at the door, which is most of the p99.
+
+## After the toss and reserve runs
+
+**The question.** A skip list now counts after about 3 s in the simulator, a block no longer waits for its slowest seats, and a batch's signatures are checked on four threads. The simulator missed the last outage by a factor of three,
+and 180 validators on one host were too noisy to show a gain. So only the same 120 machines of eight cores and the same seeds can tell whether the list's delay was really the wait, and what is left behind it.
