@@ -2,6 +2,7 @@
 //! asks, a little with each request, and remembers where they were.
 
 use crate::wire::ErrorBody;
+use lattice_ledger::Ledger;
 use lattice_protocol::{ValidatorId, Verdict};
 use std::{collections::BTreeMap, ops::Range};
 
@@ -23,6 +24,15 @@ pub struct DisputeQuery {
     /// Only those that slashed this validator.
     pub slashing: Option<ValidatorId>,
     pub limit: usize,
+}
+
+impl DisputeQuery {
+    /// The ledger counts disputes and slashes, so a search can end with the last that there is.
+    pub(crate) fn within(self, ledger: &Ledger) -> Self {
+        let closed = ledger.dispute_count() - ledger.disputes().count() as u64;
+        let most = self.slashing.map_or(closed, |id| ledger.validator(id).slashes.into());
+        Self { limit: self.limit.min(most as usize), ..self }
+    }
 }
 
 pub struct Found<T> {
@@ -102,6 +112,13 @@ mod tests {
                 return (found.disputes, reads);
             }
         }
+    }
+
+    #[test]
+    fn a_history_without_disputes_is_not_searched() {
+        let all = DisputeQuery { before: 1_000_000, slashing: None, limit: 20 };
+        let query = all.within(&Ledger::new(&<_>::default()));
+        assert_eq!(search(&mut DisputeIndex::default(), query), (vec![], 0));
     }
 
     #[test]

@@ -217,10 +217,8 @@ impl Shared {
         history: &History,
         query: DisputeQuery,
     ) -> Result<Found<Verdict>, ErrorBody> {
-        let most = query.slashing.map(|validator| history.ledger().validator(validator).slashes);
-        let limit = most.map_or(query.limit, |slashes| query.limit.min(slashes as usize));
-        let query =
-            DisputeQuery { before: query.before.min(history.verdict_count()), limit, ..query };
+        let before = query.before.min(history.verdict_count());
+        let query = DisputeQuery { before, ..query.within(history.ledger()) };
         let deadline = Instant::now() + limits::SEARCH_TIME;
         let read =
             |sequence| (Instant::now() < deadline).then(|| history.verdict(sequence)).transpose();
