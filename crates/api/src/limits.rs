@@ -20,6 +20,8 @@ pub const UNREAD_TIMEOUT: Duration = Duration::from_secs(150);
 pub const CLIENT_CHECKED_EVERY: Duration = Duration::from_secs(1);
 /// How long a receipt is held back in the hope of a final answer.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of that, for a parent that the node has given up on. Its request may be waiting for this connection.
+pub const PARENT_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// How long a scrape waits for what it reads from the data folder. A hung network volume never answers.
 pub const MEASURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const EVENT_KEEP_ALIVE: Duration = Duration::from_secs(10);

@@ -93,7 +93,7 @@ fn crowding(
     });
     let signs = [
         turned_away.filter(|ago| *ago < LATELY).map(|_| "new blocks get 503".into()),
-        ledger.full_shard().map(|shard| format!("shard {shard} has used up its own places")),
+        ledger.full_shard().map(|shard| format!("shard {shard} has used up its places")),
     ];
     if signs == [None, None] {
         // A block can wait beside idle lanes, as when too few validators can run it.

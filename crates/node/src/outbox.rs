@@ -1,12 +1,14 @@
 //! Entries, our own and our clients', that are offered to leader after leader until they are final.
+//! Blocks go by [`WaitingBlocks`], and are here only while a client waits for its answer.
 
 use crate::{
     author::Ledgers,
     timers::{ENTRY_KEPT_US, LEAST_SHEET_PAUSE, RESEND_RETRY, SHEET_PAUSE_PER_VALIDATOR},
+    waiting_blocks::WaitingBlocks,
 };
 use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
 use lattice_protocol::{
-    BlockReading, BlockRef, Entry, MAX_SHEET_LINES, Reading, Signed, ValidatorId,
+    BlockReading, BlockRef, Entry, MAX_SHEET_LINES, Manifest, Reading, Signed, ValidatorId,
 };
 use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
@@ -36,11 +38,14 @@ struct Pending {
     /// To whom it last went, when, and how many times in a row.
     sent: Option<(ValidatorId, Instant, u32)>,
     is_reviewed: bool,
+    /// For a block: the log lacked it when it came.
+    was_new: bool,
 }
 
 impl Pending {
     fn new(entry: Entry, added_us: u64) -> Self {
-        Self { entry, is_own: false, reply: None, added_us, sent: None, is_reviewed: false }
+        let (is_own, reply, sent, is_reviewed, was_new) = <_>::default();
+        Self { entry, is_own, reply, added_us, sent, is_reviewed, was_new }
     }
 
     fn is_due(&self, leader: ValidatorId, now: Instant) -> bool {
@@ -66,6 +71,7 @@ impl Pending {
 #[derive(Default)]
 pub struct Outbox {
     pending: Vec<Pending>,
+    pub line: WaitingBlocks,
     /// See [`Self::answer_clients`].
     answers: Vec<(oneshot::Sender<Admissibility>, Admissibility)>,
 }
@@ -136,6 +142,7 @@ impl Outbox {
         is_signed: impl Fn(&Entry) -> bool,
     ) {
         self.pending.retain(|pending| pending.is_own || is_signed(&pending.entry));
+        self.line.retain(&is_signed);
         for pending in self.pending.iter_mut().filter(|pending| pending.is_own) {
             pending.entry = sign_again(pending.entry);
         }
@@ -144,6 +151,7 @@ impl Outbox {
     /// Tells a client whose entry this final height counted. Others with a copy hear "repeat", as
     /// does one whose copy never left here: the log had it from elsewhere.
     pub fn note_final(&mut self, entries: &[Entry], effects: &Effects) {
+        self.line.note_logged(&effects.logged);
         let mut awaited = Vec::from_iter(self.pending.iter_mut().filter(|it| it.reply.is_some()));
         if awaited.is_empty() {
             return;
@@ -160,7 +168,8 @@ impl Outbox {
             for pending in awaited.iter_mut().filter(|pending| pending.entry == entry) {
                 let Some(reply) = pending.reply.take() else { continue };
                 // A request that has timed out leaves the word to its client's next.
-                let is_first = !is_told && pending.sent.is_some() && !reply.is_closed();
+                let has_left = pending.sent.is_some() || pending.was_new;
+                let is_first = !is_told && has_left && !reply.is_closed();
                 is_told |= is_first;
                 let answer =
                     if is_first { Admissibility::Admissible } else { Admissibility::Repeat };
@@ -185,7 +194,7 @@ impl Outbox {
     }
 
     /// The same for what has come since the last review, which is enough while the ledgers stay.
-    pub fn review_new(&mut self, Ledgers { settled, tip, planner, .. }: Ledgers) {
+    pub fn review_new(&mut self, ledgers @ Ledgers { settled, tip, .. }: Ledgers) {
         let has_room =
             self.pending.iter().filter(|it| it.is_own).count() <= MAX_KEPT_FOR_LOST_BLOCKS;
         let mut ahead = BTreeMap::<u16, usize>::new();
@@ -195,23 +204,14 @@ impl Outbox {
             if std::mem::replace(&mut pending.is_reviewed, true) {
                 return true;
             }
-            // Its parent may be at the leader already.
-            if let Some(ahead) = ahead.filter(|_| tip.may_want(&pending.entry)) {
-                let is_kept = ahead < MAX_AHEAD_OF_PARENTS
-                    && tip.now_us() < pending.added_us + planner.settings.turned_away_after_us;
-                let reply = pending.reply.take_if(|_| !is_kept);
-                self.answers.extend(reply.zip(Some(Refusal::ParentUnknown.into())));
-                return is_kept;
+            if let Entry::Block(block) = pending.entry {
+                pending.was_new = pending.was_new || tip.admissibility(&pending.entry).may_count();
+                let answer = standing_of(&block, pending.added_us, ahead, ledgers);
+                self.answers.extend(pending.reply.take_if(|_| answer.is_some()).zip(answer));
+                return pending.reply.as_ref().is_some_and(|reply| !reply.is_closed())
+                    && settled.now_us() < pending.added_us + ENTRY_KEPT_US;
             }
             let admissibility = settled.admissibility(&pending.entry);
-            if let Entry::Block(block) = &pending.entry
-                && tip.now_us() >= pending.added_us + planner.settings.turned_away_after_us
-                && tip.wants(&pending.entry)
-                && !planner.has_room_for(tip, &block.message)
-            {
-                self.answers.extend(pending.reply.take().zip(Some(Refusal::ShardBusy.into())));
-                return false;
-            }
             let is_over = admissibility.is_over();
             let is_refused = admissibility != Admissibility::Admissible
                 && admissibility == tip.admissibility(&pending.entry);
@@ -235,7 +235,8 @@ impl Outbox {
     /// What to send `leader` now, given the ledger that it will build on.
     pub fn due(&mut self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> Vec<Entry> {
         let due = self.pending.iter_mut().filter(|it| {
-            !it.entry.is_in_a_sheet() && it.is_due(leader, now) && ledger.may_want(&it.entry)
+            let goes_alone = !it.entry.is_in_a_sheet() && it.entry.block().is_none();
+            goes_alone && it.is_due(leader, now) && ledger.may_want(&it.entry)
         });
         let send = |pending: &mut Pending| {
             pending.note_sent(leader, now);
@@ -269,6 +270,32 @@ impl Outbox {
             pending.entry.as_reading().map(|read| (read.block, read.reading))
         };
         lines.take(MAX_SHEET_LINES).filter_map(send).collect()
+    }
+}
+
+/// What to tell the client of a block that came at `added_us`, if it is not to wait. `ahead` counts
+/// the earlier ones of its shard that lack their parents, if this one does.
+fn standing_of(
+    block: &Signed<Manifest>,
+    added_us: u64,
+    ahead: Option<usize>,
+    Ledgers { settled, tip, planner, .. }: Ledgers,
+) -> Option<Admissibility> {
+    let (entry, turned_away_us) =
+        (Entry::Block(*block), added_us + planner.settings.turned_away_after_us);
+    // A client comes back soon after it is turned away, so holding it bounds what a backlog costs.
+    let has_waited = tip.now_us() >= turned_away_us;
+    match tip.admissibility(&entry) {
+        // Its parent may be at the leader already.
+        newest @ Admissibility::Refused(Refusal::ParentUnknown) => {
+            (has_waited || ahead >= Some(MAX_AHEAD_OF_PARENTS)).then_some(newest)
+        }
+        newest if newest.may_count() && !has_waited => None,
+        Admissibility::Admissible if !planner.has_room_for(tip, &block.message) => {
+            Some(Refusal::ShardBusy.into())
+        }
+        newest => Some(settled.admissibility(&entry))
+            .filter(|&it| it.is_over() || (it == newest && it != Admissibility::Admissible)),
     }
 }
 

@@ -40,12 +40,14 @@ pub const LEAST_SHEET_PAUSE: Duration = ms(25);
 pub const TENDED_AT_LEAST_EVERY: Duration = RESEND_RETRY.first.checked_div(2).unwrap();
 /// In log time, so that an outage does not count. Our own answers to open blocks are kept longer.
 pub const ENTRY_KEPT_US: u64 = 60_000_000;
-/// Most blocks are logged sooner, and leaders need not hear of their waits.
-pub const LINE_TOLD_AFTER: Duration = ms(2000);
-/// A client that honours `Retry-After` sends its block again within this.
-pub const LINE_ASKED_WITHIN: Duration = ms(3000);
-/// Between copies to one leader, which keeps them while it leads.
-pub const LINE_TOLD_EVERY: Duration = ms(5000);
+/// Most blocks are logged sooner. One that is not is offered even while its shard is full, or its client is away.
+pub const LINE_OLD_AFTER: Duration = ms(2000);
+/// A client that honours `Retry-After` sends its block again within this, however long its answer took.
+pub const LINE_ASKED_WITHIN: Duration = secs(6);
+/// After this a block no longer overtakes a backlog.
+pub const LINE_NEW_FOR: Duration = secs(40);
+/// Between copies to one leader, which keeps them while it leads: as long as the block had waited.
+pub const LINE_TOLD_RETRY: Retry = Retry::between(RESEND_RETRY.first, secs(5));
 /// What reaches a leader this long after its term is passed on. Nearer peers send it again themselves,
 /// and a far one's copies are further apart than this.
 pub const FORWARDED_AFTER: Duration = ms(400);

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     history::{History, Proved},
+    limits::PARENT_AWAITED_FOR,
     overload,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt, WaitsFor},
@@ -43,7 +44,8 @@ pub async fn submit_block(
         // A client sends it again as soon as it has this answer.
         if receipt.waits_for == Some(WaitsFor::Parent) {
             let has_parent = |it: &History| !it.ledger().lacks_parent(&block.message);
-            _ = timeout_at(deadline, shown(&api, has_parent)).await;
+            let until = deadline.min(Instant::now() + PARENT_AWAITED_FOR);
+            _ = timeout_at(until, shown(&api, has_parent)).await;
         }
         once_sure_of_a_verdict(&api, receipt, deadline).await
     };
@@ -99,8 +101,12 @@ async fn take_block(api: &Api, signed: Signed<Manifest>, deadline: Instant) -> A
             _ => Err(refusal),
         };
     }
-    // The ledger forgets old slots, and the archive does not.
-    let admissibility = match history.find(block.shard, block.slot)? {
+    // The ledger forgets old slots, and the archive does not. But none that is free has a verdict.
+    let verdict = match history.ledger().admissibility(&entry).may_count() {
+        true => None,
+        false => history.find(block.shard, block.slot)?,
+    };
+    let admissibility = match verdict {
         Some(verdict) => Some(standing_of_block(&verdict, block)),
         None => settle(api, history, entry, deadline).await?,
     };

@@ -114,11 +114,8 @@ impl Network {
             if !to.is_empty() {
                 let bytes = message.encode();
                 if is_offer(&message) {
-                    self.offered.spend(
-                        wire_bytes(bytes.len()) as f64,
-                        self.offers(),
-                        Instant::now(),
-                    );
+                    let copies = to.len() * wire_bytes(bytes.len());
+                    self.offered.spend(copies as f64, self.offers(), Instant::now());
                 }
                 let send = match &message {
                     Message::Ordering(Ticket(_)) if to.len() > 1 => Link::send_surveying,
@@ -135,6 +132,11 @@ impl Network {
 
     pub fn has_room_for_offers(&self, now: Instant) -> bool {
         self.offered.room(self.offers(), now) > 0.0
+    }
+
+    /// The bytes of that room that may go to what can wait: new blocks, and copies for the next leader.
+    pub fn spare_for_offers(&self, now: Instant) -> usize {
+        (self.offered.room(self.offers(), now) - self.offers().at_once / 2.0) as usize
     }
 
     fn offers(&self) -> Limit {

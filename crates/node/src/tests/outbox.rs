@@ -42,6 +42,27 @@ fn a_block_for_which_there_is_no_room_is_turned_away_after_two_seconds() {
     assert_eq!(answers, [Ok(Refusal::ShardBusy.into()), Err(TryRecvError::Empty)]);
 }
 
+/// Its client would otherwise be back at once, and a backlog's requests would have no bound.
+#[test]
+fn nor_is_one_of_a_full_shard_turned_away_sooner() {
+    let open = Vec::from_iter((0..64).map(|slot| block(0, slot, 1)));
+    let mut outbox = Outbox::default();
+    let mut client = submit(&mut outbox, block(0, 64, 1));
+    let answers = [1_900_000, 2_000_000].map(|now_us| {
+        review(&mut outbox, &ledger(now_us, &open), &ledger(now_us, &open));
+        client.try_recv()
+    });
+    assert_eq!(answers, [Err(TryRecvError::Empty), Ok(Refusal::ShardBusy.into())]);
+}
+
+#[test]
+fn a_request_for_a_block_is_forgotten_once_its_client_has_gone() {
+    let (mut outbox, empty) = (Outbox::default(), ledger(1, &[]));
+    drop(submit(&mut outbox, block(0, 1, 1)));
+    review(&mut outbox, &empty, &empty);
+    assert_eq!(outbox.len(), 0);
+}
+
 #[test]
 fn an_objection_that_may_yet_open_a_dispute_is_not_answered_as_refused() {
     let logged @ Entry::Block(Signed { message, signature }) = block(0, 1, 1) else {
@@ -68,9 +89,10 @@ fn an_objection_that_may_yet_open_a_dispute_is_not_answered_as_refused() {
 
 #[test]
 fn an_entry_goes_again_with_back_off_and_at_once_to_a_new_leader() {
-    let (mut outbox, entry, start) = (Outbox::default(), block(0, 1, 1), Instant::now());
+    let (mut outbox, start) = (Outbox::default(), Instant::now());
+    let (open, entry) = (block(0, 1, 1), report(1, Finding::Valid, 1000));
     outbox.add_own(entry, 0);
-    let (empty, logged) = (ledger(1, &[]), ledger(1, &[entry]));
+    let (empty, logged) = (ledger(1, &[open]), ledger(1, &[open, entry]));
     let is_sent = |tenths: &u32| !outbox.due(1, &empty, start + SECOND / 10 * *tenths).is_empty();
     assert_eq!((0..100).filter(is_sent).collect::<Vec<_>>(), [0, 7, 21, 42, 70, 98]);
     assert_eq!(outbox.due(2, &empty, start + 10 * SECOND), [entry]);
@@ -82,7 +104,7 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
     let (mut outbox, entry) = (Outbox::default(), block(0, 1, 1));
     let mut clients = [entry, entry, block(0, 1, 2)].map(|entry| submit(&mut outbox, entry));
     let (empty, logged) = (ledger(1, &[]), ledger(2, &[entry]));
-    outbox.due(1, &empty, Instant::now());
+    review(&mut outbox, &empty, &empty);
     review(&mut outbox, &empty, &logged);
     assert!(clients.iter_mut().all(|client| client.try_recv() == Err(TryRecvError::Empty)));
 
@@ -100,7 +122,7 @@ fn clients_are_answered_only_from_final_state_and_one_copy_counts() {
 fn a_copy_that_comes_between_its_logging_and_its_finality_is_a_repeat() {
     let (mut outbox, entry) = (Outbox::default(), block(0, 1, 1));
     let (mut client, logged) = (submit(&mut outbox, entry), ledger(1, &[entry]));
-    assert_eq!(outbox.due(1, &logged, Instant::now()), []);
+    review(&mut outbox, &ledger(0, &[]), &logged);
     outbox.note_final(&[entry], &one_admissible());
     review(&mut outbox, &logged, &logged);
     assert_eq!(client.try_recv(), Ok(Admissibility::Repeat));
@@ -118,7 +140,7 @@ fn a_full_outbox_turns_clients_away_but_takes_our_own() {
 #[test]
 fn only_our_own_entries_wait_for_more_than_a_minute_of_log_time() {
     let mut outbox = Outbox::default();
-    outbox.add_own(block(0, 1, 1), 0);
+    outbox.add_own(report(1, Finding::Valid, 1000), 0);
     let mut client = submit(&mut outbox, block(1, 1, 1));
     for (now_us, left) in [(59_000_000, 2), (60_000_000, 1)] {
         review(&mut outbox, &ledger(now_us, &[]), &ledger(now_us, &[]));
@@ -196,7 +218,7 @@ fn only_a_vouch_goes_into_a_sheet_and_needs_no_sync_until_it_is_signed_alone() {
     for (time_us, is_vouch) in [(1_000_000, true), (1_000_001, false)] {
         let mut author = Author::new(0, Secret::test_validator(0, 0), *COMMITTEE.id());
         let to_sync = author.sign_all(outputs(time_us)[0], ledgers, PROTOCOL_VERSION);
-        let alone = author.tend(ledgers, Some(1), Instant::now());
+        let alone = author.tend(ledgers, Some(ledgers.door_of(1, 0)), Instant::now());
         let sheet = author.due_sheet(1, tip, Instant::now());
         assert_eq!([to_sync.is_empty(), alone.is_empty(), sheet.is_some()], [is_vouch; 3]);
         let to_sync = [to_sync, author.sign_alone(|_| true)].concat();

@@ -2,7 +2,8 @@
 
 use crate::cluster::{Cluster, pass};
 use lattice_ledger::{Admissibility, AlarmKind, Refusal};
-use lattice_protocol::{Block, Entry, HexBytes, Secret};
+use lattice_node::{Message, Tap};
+use lattice_protocol::{Block, Entry, HexBytes, Rules, Secret, ValidatorId};
 use std::{
     sync::{
         Arc,
@@ -118,4 +119,61 @@ async fn a_client_is_answered_while_datagrams_keep_coming() {
     cluster.flood(0, 500_000);
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Repeat);
     assert!(*cluster.machines[0].unread.lock().unwrap() > 0, "it waited for the last of them");
+}
+
+/// Counts the blocks that its node offers to leaders.
+struct Offers(Arc<AtomicU32>);
+
+impl Tap for Offers {
+    fn outbound(
+        &mut self,
+        to: Vec<ValidatorId>,
+        message: Message,
+    ) -> Vec<(Vec<ValidatorId>, Message)> {
+        let blocks = match &message {
+            Message::Entries(entries) => entries.iter().filter_map(Entry::block).count(),
+            Message::Waiting(blocks) => blocks.len(),
+            _ => 0,
+        };
+        self.0.fetch_add((blocks * to.len()) as u32, Relaxed);
+        vec![(to, message)]
+    }
+}
+
+/// No one answers on these blocks, so the door soon shuts. Each client sends its block again a second
+/// after it is turned away. Gives the blocks that are offered for each height.
+async fn offers_of_a_backlog(blocks: u32) -> u32 {
+    const NODES: u32 = 10;
+    const SHARDS: u16 = 100;
+    let rules = Rules { validators: 10, shards: 4 + SHARDS, ..Rules::default() };
+    let mut cluster = Cluster::stopped(Rules { backers: 1, checkers: 1, ..rules });
+    let offers = Arc::<AtomicU32>::default();
+    (0..10).for_each(|node| cluster.start(node, Some(Box::new(Offers(offers.clone())))));
+    pass(5).await;
+    let producers = Vec::from_iter((4..4 + SHARDS).map(|it| Secret::test_producer(0, it)));
+    let mut clients = JoinSet::new();
+    for nth in 0..blocks {
+        let (turn, slot) = (nth / NODES % u32::from(SHARDS), nth);
+        let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
+        let block = Block { shard: 4 + turn as u16, slot, units: 1, salt, result };
+        let block = producers[turn as usize].sign(cluster.committee.id(), block.into());
+        let node = cluster.node((nth % NODES) as usize).clone();
+        clients.spawn(async move {
+            tokio::time::sleep(Duration::from_micros(500) * nth).await;
+            while node.submit(Entry::Block(block)).await != Ok(Admissibility::Admissible) {
+                pass(1).await;
+            }
+        });
+    }
+    pass(8).await;
+    let height = cluster.height(0);
+    offers.store(0, Relaxed);
+    pass(8).await;
+    offers.load(Relaxed) / (cluster.height(0) - height) as u32
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_four_times_as_long_costs_a_height_no_more() {
+    let (short, long) = (offers_of_a_backlog(2000).await, offers_of_a_backlog(8000).await);
+    assert!(long <= short + short / 4, "{short} and {long} blocks were offered for each height");
 }

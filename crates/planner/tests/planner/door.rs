@@ -1,7 +1,7 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 use crate::{harness::*, planned::Planned};
-use lattice_ledger::{AlarmKind, OWN_PLACES, max_signatures};
+use lattice_ledger::{AlarmKind, OWN_PLACES, SPARE_PLACES, max_signatures};
 use lattice_planner::{BatchRoom, Pool, Span};
 use lattice_protocol::*;
 
@@ -292,12 +292,71 @@ fn a_refused_block_holds_its_place_for_less_time_where_most_have_many_lanes() {
 }
 
 #[test]
+fn a_busy_shard_is_called_overloaded_only_once_the_spare_places_are_gone() {
+    let mut net = Planned::new(90, 3, 12);
+    for slot in 0..OWN_PLACES + SPARE_PLACES {
+        assert_eq!(net.net.ledger.alarms(), []);
+        net.log([Entry::Block(signed(block(0, slot as u32)))]);
+    }
+    assert_eq!(net.net.ledger.alarms()[0].kind, AlarmKind::Overloaded);
+}
+
+#[test]
 fn a_busy_shard_of_long_blocks_is_not_called_overloaded_for_the_time_that_they_take() {
     for (back_limit_us, open, is_behind) in
         [(SECOND, 8, true), (2 * SECOND, 15, false), (2 * SECOND, 16, true)]
     {
         let mut net = Planned::under(Rules { back_limit_us, ..rules(90, 3, 12) });
         net.log((0..open).map(|slot| Entry::Block(signed(block(0, slot)))));
-        assert_eq!(net.net.ledger.full_shard().is_some(), is_behind);
+        net.log((0..64).map(|slot| Entry::Block(signed(block(1, slot)))));
+        assert_eq!(net.net.ledger.full_shard() == Some(0), is_behind);
+    }
+}
+
+/// Tiny blocks on roomy lanes, where a height takes `empty_us` and 200 µs for each answer. Gives the blocks
+/// accepted in a second, the longest height and the most blocks open, over the last half of a minute.
+fn carried(offered_a_second: u64, empty_us: u64) -> (u64, u64, usize) {
+    let mut net = Planned::under(Rules { shards: 120, ..rules(50, 3, 30) });
+    net.log(Vec::from_iter((0..50).map(|id| net.net.lanes(id, 8))));
+    let (start_us, mut pool, mut made) = (net.net.ledger.now_us(), Pool::default(), 0);
+    let (mut accepted, mut took_us, mut longest_us, mut most_open) = (0, 0, 0, 0);
+    while let now_us @ ..60_000_000 = net.net.ledger.now_us() - start_us {
+        let Planned { net, planner } = &mut net;
+        while made < offered_a_second * now_us / SECOND {
+            let new = signed(block((made % 120) as u16, (made / 120) as u32));
+            pool.add_waiting((made % 50) as u16, vec![(new, 0)], net.ledger.now_us());
+            made += 1;
+        }
+        let answers = Vec::from_iter((0..50).flat_map(|id| {
+            let duties = planner.agenda(&net.ledger, id).duties.into_iter();
+            duties.map(move |duty| read(id, duty.reference, valid(8)))
+        }));
+        let blocks = pool.select(&net.ledger, planner, BatchRoom::default(), |_, _| true).entries;
+        let step_us = empty_us + 200 * answers.len() as u64;
+        let effects = net.after(step_us, &[answers, blocks].concat());
+        planner.follow(&net.ledger, &effects);
+        if now_us >= 30 * SECOND {
+            (accepted, took_us) = (accepted + effects.accepted.len() as u64, took_us + step_us);
+            longest_us = longest_us.max(step_us);
+            most_open = most_open.max(net.ledger.open_blocks().count());
+        }
+    }
+    (accepted * SECOND / took_us, longest_us, most_open)
+}
+
+#[test]
+fn an_overload_makes_heights_neither_too_slow_nor_fuller_the_longer_its_backlog() {
+    let [twice, fourfold] = [300, 600].map(|offered| carried(offered, 100_000));
+    for (a_second, longest_us, most_open) in [twice, fourfold] {
+        assert!(a_second >= 140 && longest_us <= 1_500_000, "{twice:?} {fourfold:?}");
+        assert!(most_open <= 300, "{twice:?} {fourfold:?}");
+    }
+}
+
+#[test]
+fn heights_that_are_slow_whatever_they_hold_do_not_shut_the_door() {
+    for (empty_us, offered) in [(700_000, 60), (1_200_000, 60), (2_000_000, 30), (4_500_000, 15)] {
+        let (a_second, ..) = carried(offered, empty_us);
+        assert!(a_second + 1 >= offered, "{a_second} of {offered} on heights of {empty_us}");
     }
 }

@@ -20,8 +20,8 @@ impl Socket for Void {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_backlog_of_entries_takes_a_small_share_of_the_uplink_and_holds_up_no_vote() {
+/// Of the uplink, for a backlog that is offered to these leaders whenever there is room.
+async fn share_of_offers(leaders: &[ValidatorId]) -> f64 {
     let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
     let committee =
         Arc::new(Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap());
@@ -32,11 +32,18 @@ async fn a_backlog_of_entries_takes_a_small_share_of_the_uplink_and_holds_up_no_
     let backlog = vec![block(0, 1, 1); 2000];
     for _ in 0..100 {
         while network.has_room_for_offers(Instant::now()) {
-            network.send(vec![1], Message::Entries(backlog.clone()));
+            network.send(leaders.into(), Message::Entries(backlog.clone()));
             assert_eq!(network.link.backlog(), Duration::ZERO);
         }
         tokio::time::advance(TICK).await;
     }
-    let share = network.link.traffic().bytes_sent as f64 / 10.0 / network.link.uplink_rate();
-    assert!((0.11..0.14).contains(&share), "{share}");
+    network.link.traffic().bytes_sent as f64 / 10.0 / network.link.uplink_rate()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_entries_takes_a_small_share_of_the_uplink_and_holds_up_no_vote() {
+    for leaders in [&[1][..], &[1, 2]] {
+        let share = share_of_offers(leaders).await;
+        assert!((0.11..0.14).contains(&share), "{share} for {leaders:?}");
+    }
 }
