@@ -103,7 +103,7 @@ fn a_block_with_staked_backers_and_votes_against_it_gets_its_class_first_but_not
 fn the_lanes_that_one_dispute_leaves_free_go_first_on_the_next() {
     let mut net = net();
     let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
-    let free = net.called(first, IfBegun);
+    let free = net.called(first, Spare);
     let is_asked = |id| net.duty(id, second).is_none_or(|duty| duty.priority <= Booked);
     assert!((25..30).contains(&free.len()) && free.into_iter().all(is_asked));
 }
@@ -202,6 +202,33 @@ fn crews_go_before_all_seats_on_half_of_the_lanes() {
 }
 
 #[test]
+fn all_join_a_long_run_on_reserved_lanes_while_each_crew_has_a_lane() {
+    for (class, disputes, do_all_join) in
+        [(Class::Bad, 4, true), (Class::Bad, 5, false), (Class::Short, 1, false)]
+    {
+        let mut net = with_lanes(4);
+        let blocks = net.act(|net| Vec::from_iter((0..disputes).map(|_| net.disputed(class).0)));
+        let (joined, free) = (net.called(blocks[0], Urgent), net.net.unreported(blocks[0]));
+        assert!(joined.len() > 50);
+        assert_eq!(joined.len() == free.len(), do_all_join, "{disputes} of {class:?}");
+    }
+}
+
+#[test]
+fn a_lane_is_reserved_only_where_there_are_several_and_is_free_again_after_its_report() {
+    let mut net = Planned::new(VALIDATORS, 1, 12);
+    let (wide, narrow) = (0..80, 80..VALIDATORS);
+    net.log(Vec::from_iter(wide.map(|id| net.net.lanes(id, 2))));
+    let [first, second] = net.act(|net| [(); 2].map(|()| net.disputed(Class::Bad).0));
+    assert!(!net.called(first, Urgent).iter().any(|id| narrow.contains(id)));
+    let is_in_both = |id: &_| net.net.unreported(second).contains(id);
+    let quick = net.called(first, Urgent).into_iter().find(is_in_both).unwrap();
+    assert!(!net.called(second, Urgent).contains(&quick));
+    net.report(&[quick], first, unfinished());
+    assert!(net.called(second, Urgent).contains(&quick));
+}
+
+#[test]
 fn a_head_start_on_reserved_lanes_takes_no_seats_vote_away() {
     let mut net = with_lanes(4);
     let block = net.act(Net::submit);
@@ -278,17 +305,17 @@ fn early_reports_count_toward_a_crew_and_an_objection_among_them_frees_the_opene
 }
 
 #[test]
-fn a_held_objection_has_a_quorum_vote_and_report_at_once_but_not_in_a_storm() {
+fn a_held_objection_has_a_quorum_report_and_its_front_vote_at_once_but_not_in_a_storm() {
     for (disputes, is_eager) in [(0, true), (3, false)] {
         let mut net = net();
         (0..disputes).for_each(|_| _ = disputed(&mut net));
         let (block, ..) = net.act(Net::objected);
-        let is_asked = |&id: &_| {
-            net.duty(id, block).is_some_and(|it| {
-                it.kind == DutyKind::Check && it.early_depth_us.is_some() && it.priority <= Booked
-            })
-        };
-        assert_eq!((0..VALIDATORS).filter(is_asked).count() >= 60, is_eager);
+        let is_asked = |it: &Duty| it.early_depth_us.is_some() && it.priority <= Booked;
+        let crew =
+            Vec::from_iter((0..VALIDATORS).filter_map(|id| net.duty(id, block)).filter(is_asked));
+        assert_eq!(crew.len() >= 60, is_eager);
+        let voters = crew.iter().filter(|it| it.kind != DutyKind::HeadStart).count();
+        assert!(!is_eager || (7..=28).contains(&voters), "{voters} vote, and the margin is 7");
     }
 }
 
