@@ -34,17 +34,25 @@ impl OpenBlock {
         self.resized_rules = Some(rules.into());
     }
 
-    /// The newcomers may be needed, and have yet to run it.
-    fn await_newcomers(&mut self, rules: &Rules, now_us: u64) {
+    /// Its quorum is so old that all who stay have had their time.
+    fn has_long_had_its_quorum(&self, now_us: u64) -> bool {
+        self.dispute().and_then(|it| it.quorum_us).is_some_and(|us| now_us >= us + PATIENCE_US)
+    }
+
+    /// The newcomers may be needed, and have yet to run it. If `is_theirs_alone`, it awaits no one else
+    /// for longer, and [`closing`] gives each of them its window.
+    fn await_newcomers(&mut self, rules: &Rules, is_theirs_alone: bool, now_us: u64) {
         self.answered_us = now_us;
         let submitted_us = self.submitted_us();
         if let Phase::Disputed(dispute) = &mut self.phase {
             dispute.decided_us = None;
-            if dispute.quorum_us.is_some() {
+            if dispute.quorum_us.is_none() {
+                dispute.due_us = closing::due_us(rules, submitted_us, now_us);
+            }
+            if dispute.quorum_us.is_some() || is_theirs_alone {
                 // A whole window would also be one more for liars who look alive and never report.
                 dispute.deadline_us = dispute.deadline_us.max(now_us + PATIENCE_US);
             } else {
-                dispute.due_us = closing::due_us(rules, submitted_us, now_us);
                 dispute.deadline_us = now_us + rules.window_us;
             }
         }
@@ -58,11 +66,12 @@ impl Ledger {
         let windows = self.windows();
         for (nth, block) in self.open_references().iter().enumerate() {
             let rules = &self.rules_for_present_seats(&self.blocks[block]);
+            let have_all_had_time = self.blocks[block].has_long_had_its_quorum(now_us);
             if self.blocks[block].order.seats != *seats {
                 self.blocks.get_mut(block).redraw(rules, windows.order(nth), now_us);
             }
             if newcomers.iter().any(|&id| !self.blocks[block].is_done_with(id)) {
-                self.blocks.get_mut(block).await_newcomers(rules, now_us);
+                self.blocks.get_mut(block).await_newcomers(rules, have_all_had_time, now_us);
             }
         }
     }

@@ -90,10 +90,9 @@ fn known_issue_k12_seed_45000023_keeps_its_minute() {
     assert_not_late(&Plan::new(45_000_023), "the hold at the era's end");
 }
 
-/// Its cause has not been traced (`journal/a-sweep-of-0.7.0.md`).
+/// A handover takes the quorum of a dispute that waits for a silent liar (`journal/a-window-for-a-newcomer.md`).
 #[test]
-#[should_panic(expected = "a dispute beside elections made verdicts late")]
-fn known_issue_k70_seed_45700071_keeps_its_minute() {
+fn seed_45700071_keeps_its_minute() {
     assert_not_late(&Plan::new(45_700_071), "a dispute beside elections");
 }
 

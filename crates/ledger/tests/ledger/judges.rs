@@ -217,6 +217,33 @@ fn a_dispute_gets_a_new_window_only_for_a_newcomer_that_can_still_report() {
     }
 }
 
+/// One objects and one is silent, so it has a bare quorum and waits for a rescue. An added seat takes that quorum.
+#[test]
+fn a_handover_that_takes_an_old_quorum_gives_a_new_window_only_to_the_newcomer() {
+    for reports_after_s in [5, 20, 30] {
+        let mut net = Net::new(4, 1, 1);
+        let (block, _, objector) = net.disputed(Class::Short);
+        let silent = net.unreported(block)[0];
+        let reports = net.unreported(block).into_iter().skip(1);
+        net.log(&Vec::from_iter(reports.map(|by| guarded(by, block, valid(400)))));
+        let pass_time = |net: &mut Net, seconds| {
+            let is_decided = |_| {
+                net.greet([silent]);
+                !net.wait(1).verdicts.is_empty()
+            };
+            (1..=seconds).position(is_decided)
+        };
+        assert_eq!(pass_time(&mut net, 30), None);
+        net.agree(objector, &[add(4)]);
+        net.end_era();
+        assert_eq!(net.open(block).dispute().unwrap().quorum_us, None);
+        assert_eq!(pass_time(&mut net, reports_after_s), None, "the newcomer has its window");
+        let is_decided = !net.log(&[guarded(4, block, valid(400))]).verdicts.is_empty();
+        assert_eq!(is_decided, reports_after_s >= 12);
+        assert!(is_decided || pass_time(&mut net, 12 - reports_after_s).is_some());
+    }
+}
+
 #[test]
 fn a_replaced_key_loses_its_votes() {
     let mut net = Net::new(6, 1, 1);
