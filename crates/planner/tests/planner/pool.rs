@@ -149,15 +149,40 @@ fn many_answers_quicken_the_pace_of_a_large_network_until_they_have_long_ceased(
     answer(&mut net, 1);
     assert_eq!(pace_ms(&net), 600);
     answer(&mut net, 8);
+    assert_eq!(pace_ms(&net), 0, "heights of half a second have saved time");
+    (0..16).for_each(|_| drop(net.act(|net| net.after(SECOND / 5, &[]))));
     assert_eq!(pace_ms(&net), 250);
-    net.wait(4);
-    assert_eq!(pace_ms(&net), 250);
+    net.wait(1);
+    assert!(pace_ms(&net) <= 250);
     net.wait(2);
     assert_eq!(pace_ms(&net), 600);
 
     let mut net = Planned::new(900, 3, 30);
     answer(&mut net, 4);
     assert_eq!(pace_ms(&net), 600, "its margin does not pay for more heights");
+}
+
+#[test]
+fn new_blocks_quicken_the_pace_and_heights_then_average_it_however_log_time_jumps() {
+    // A new leader leaves time out of its first step, and makes that up in its second.
+    for (rounds_ms, left_out_ms, fast_percent) in
+        [([10, 10], 0, 0), ([10, 10], 170, 5), ([400, 10], 170, 0), ([400, 10], 0, 5)]
+    {
+        let (mut net, mut taken_ms, mut owed_ms) = (Planned::new(900, 3, 31), Vec::new(), 0);
+        for height in 0..60 {
+            let pace = net.planner.pace(&Pool::default(), &net.net.ledger, Duration::from_secs(1));
+            let took_ms = (pace.as_millis() as u64).max(rounds_ms[height % 2]);
+            let left_out_ms = if height % 2 == 0 { left_out_ms.min(took_ms - 1) } else { 0 };
+            let step_ms = took_ms + std::mem::replace(&mut owed_ms, left_out_ms) - left_out_ms;
+            let mut effects = net.net.after(step_ms * 10 * (100 + fast_percent), &[]);
+            effects.logged = vec![block(0, 0).reference(); 150];
+            net.planner.follow(&net.net.ledger, &effects);
+            taken_ms.push(took_ms);
+        }
+        assert!(taken_ms[0] > 400 && taken_ms[1] <= 250, "{taken_ms:?}");
+        let mean_ms = taken_ms.iter().sum::<u64>() / 60;
+        assert!((250..280).contains(&mean_ms), "{taken_ms:?}");
+    }
 }
 
 #[test]
