@@ -73,6 +73,12 @@ impl Link {
         }
     }
 
+    /// Three-quarters of the peers that have answered are no farther than this. `None` while they are
+    /// few. [`Self::usual_round_trip`] may be a neighbour's for a second, since a burst's first echo is.
+    pub fn distance_of_most(&self) -> Option<Duration> {
+        self.routes.distance_of_most()
+    }
+
     /// The round trips of the peers that have just answered a survey, and so are up.
     pub fn distances(&self, now: Instant) -> Vec<(ValidatorId, Duration)> {
         let Survey { latest, before, distances, .. } = &self.survey;

@@ -33,6 +33,8 @@ use ways::Ways;
 /// Messages are spread over this many, so a relay that passes only echoes cannot keep a peer cut off.
 const DETOURS_IN_USE: usize = 3;
 const DETOURS_ON_TRIAL: usize = 2;
+/// If under half of all peers are near, three-quarters of so many are so by a chance of one in 300.
+const TELLING_PEERS: usize = 32;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Route {
@@ -55,6 +57,8 @@ struct Detour {
 #[derive(Default)]
 struct Peer {
     direct: Check,
+    /// Follows a quicker echo at once and a slower one slowly, since busy loops only ever lengthen them.
+    distance: Option<Duration>,
     /// In the order in which they are replaced. Only a silent peer has any.
     detours: Vec<Detour>,
     /// What its direct path has earned towards ending them, and when the last ping that earned some left.
@@ -108,6 +112,7 @@ pub struct Routes {
     looked_up: Option<Instant>,
     /// The median over peers, which liars cannot move far.
     usual_round_trip: Duration,
+    distance_of_most: Option<Duration>,
     averaged: Option<Instant>,
     /// How many tries an answered check takes: 1 without loss, and 2 at 30%.
     usual_tries: f32,
@@ -137,6 +142,7 @@ impl Routes {
             last_called: me.into(),
             looked_up: None,
             usual_round_trip: Duration::ZERO,
+            distance_of_most: None,
             averaged: None,
             usual_tries: 1.0,
             sweep: <_>::default(),
@@ -193,6 +199,10 @@ impl Routes {
 
     pub fn usual_round_trip(&self) -> Duration {
         self.usual_round_trip
+    }
+
+    pub fn distance_of_most(&self) -> Option<Duration> {
+        self.distance_of_most
     }
 
     pub fn round_trip(&self, peer: ValidatorId) -> Duration {
@@ -319,6 +329,8 @@ impl Routes {
             self.usual_tries += (state.direct.tries as f32 - self.usual_tries) / 8.0;
         }
         state.direct.note_echo(round_trip, now);
+        let distance = state.distance.unwrap_or(round_trip);
+        state.distance = Some(round_trip.min((distance * 15 + round_trip) / 16));
         self.sweep.note_echo(now);
         if !self.is_direct_good(peer, round_trip, now) {
             return;
@@ -328,6 +340,7 @@ impl Routes {
         if !is_within(self.averaged, AVERAGED_EVERY, now) {
             self.averaged = Some(now);
             self.usual_round_trip = self.median_round_trip(now);
+            self.distance_of_most = self.upper_quartile_of_distances();
         }
         self.silent.remove(&peer);
         self.detoured.remove(&peer);
@@ -401,6 +414,13 @@ impl Routes {
             *known.select_nth_unstable(middle).1
         };
         median(Duration::MAX).min(median(2 * CHECK_EVERY))
+    }
+
+    fn upper_quartile_of_distances(&self) -> Option<Duration> {
+        let mut known = Vec::from_iter(self.peers.iter().filter_map(|peer| peer.distance));
+        let quartile = known.len() * 3 / 4;
+        (known.len() >= TELLING_PEERS.min(self.seats.quorum()))
+            .then(|| *known.select_nth_unstable(quartile).1)
     }
 
     /// The better of two working detours, or else a way that works for other peers.

@@ -164,6 +164,7 @@ impl World {
                 link.tick(now, &mut out);
                 let round_trip = link.usual_round_trip();
                 replica.set_delays(lattice_ordering::Delays { sync: SYNC, round_trip });
+                replica.set_distance_of_most(link.distance_of_most());
                 replica.set_line(link.thin_line_rate(), link.loss());
                 replica.tick(now);
                 self.schedule(now + TICK, me, Event::Tick);

@@ -25,8 +25,6 @@ const FEW_SPARES: usize = 50;
 const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
 /// Without the spares a quorum needs its farthest site, so they rest only where most peers are near.
 const NEAR_ROUND_TRIP: Duration = ms(60);
-/// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
-const NEAR_FOR_VIEWS: u64 = 512;
 /// About 170 entries, whose signatures take longer to check than a certificate does.
 const LONG_BODY_BYTES: usize = 16 << 10;
 
@@ -34,8 +32,7 @@ const LONG_BODY_BYTES: usize = 16 << 10;
 pub struct Rest {
     /// It has been asked to vote up to this view.
     called_until: u64,
-    /// Its peers count as near up to this one.
-    near_until: u64,
+    are_peers_near: bool,
     /// A notarization that has not been checked, with its sender and time of arrival.
     unchecked: Option<(ValidatorId, CertifiedBallot, Instant)>,
 }
@@ -54,7 +51,7 @@ impl Replica {
             && finalized + unfinalized >= view.min(notarized + 1);
         self.is_spare_in(view)
             && view > self.rest.called_until.max(self.record.voted)
-            && view <= self.rest.near_until
+            && self.rest.are_peers_near
             && goes_well
             && self.joined().is_some()
             && !self.is_holding()
@@ -82,11 +79,9 @@ impl Replica {
         if all.count() > seats.faulty() { all } else { wanting }
     }
 
-    pub(super) fn note_distances(&mut self) {
-        let round_trip = self.timeouts.delays.round_trip;
-        if !round_trip.is_zero() && round_trip < NEAR_ROUND_TRIP {
-            self.rest.near_until = self.progress().view + NEAR_FOR_VIEWS;
-        }
+    /// Takes [`lattice_link::Link::distance_of_most`].
+    pub fn set_distance_of_most(&mut self, round_trip: Option<Duration>) {
+        self.rest.are_peers_near = round_trip.is_some_and(|it| it < NEAR_ROUND_TRIP);
     }
 
     fn shows_need_of_spares(

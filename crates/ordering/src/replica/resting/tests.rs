@@ -24,6 +24,7 @@ impl Log {
     fn with_round_trip(round_trip: Duration, view: u64) -> Self {
         let mut network = Network::joined_among(60, <_>::default());
         network.replica.set_delays(Delays { round_trip, ..<_>::default() });
+        network.replica.set_distance_of_most(Some(round_trip));
         let mut log = Self { network, parent: None, leader: 0 };
         (1..view).for_each(|_| _ = log.pass_view());
         log
