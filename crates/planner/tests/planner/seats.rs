@@ -1,5 +1,5 @@
 use crate::{harness::*, planned::Planned};
-use lattice_planner::{DutyKind, Fraction, Planner, Priority::*, Span};
+use lattice_planner::{DutyKind, Planner, Priority::*, Span};
 use lattice_protocol::*;
 
 fn net() -> Planned {
@@ -23,35 +23,13 @@ fn backers_and_checkers_start_at_the_logging_whatever_the_units() {
         let (block, order) = (block.reference(), net.net.order(block.reference()));
         assert_eq!(net.called(block, Seated), order[..15]);
         let kinds = [2, 3].map(|position| net.duty(order[position], block).unwrap().kind);
-        assert_eq!((kinds, net.duty(order[17], block)), ([DutyKind::Back, DutyKind::Check], None));
+        assert_eq!((kinds, net.duty(order[15], block)), ([DutyKind::Back, DutyKind::Check], None));
     }
 }
 
 #[test]
-fn idle_lanes_make_up_for_a_straggler_from_the_start_unless_heights_are_dear() {
-    let mut net = net();
-    let block = net.act(Net::submit);
-    assert_eq!(net.called(block, Spare), net.net.order(block)[15..17]);
-    let mut asked = net.net.order(block)[..17].to_vec();
-    asked.remove(5);
-    net.read(&asked, block, valid(400));
-    assert_eq!(net.net.ledger.verdict_count(), 1);
-
-    net.act(|net| net.wait(3));
-    let block = net.act(Net::submit);
-    assert!(net.called(block, Spare).is_empty());
-}
-
-/// So only the overdue have stand-ins.
-fn net_without_reserves() -> Planned {
-    let mut net = net();
-    net.planner.settings.stragglers = Fraction(0, 1);
-    net
-}
-
-#[test]
 fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
-    let mut net = net_without_reserves();
+    let mut net = net();
     let block = net.act(Net::submit);
     let mut seated = net.called(block, Seated);
     let silent = seated.remove(5);
@@ -86,7 +64,7 @@ fn a_silent_seat_is_hedged_and_then_written_off_for_later_blocks_too() {
 
 #[test]
 fn an_overdue_block_counts_on_stand_ins_who_have_been_heard_since_its_logging() {
-    let mut net = net_without_reserves();
+    let mut net = net();
     let [block, other] = [(); 2].map(|()| net.act(Net::submit));
     let order = net.net.order(block);
     net.read(&order[..14], block, valid(400));
