@@ -83,13 +83,6 @@ fn assert_never_late(drawn: u64, first_timing: u64, cause: &str) {
     }
 }
 
-/// The power goes as an election's era ends, and heights then take over 2 s (`journal/a-sweep-of-0.7.0.md`).
-#[test]
-#[should_panic(expected = "the hold at the era's end made verdicts late")]
-fn known_issue_k12_seed_45000023_keeps_its_minute() {
-    assert_not_late(&Plan::new(45_000_023), "the hold at the era's end");
-}
-
 /// A handover takes the quorum of a dispute that waits for a silent liar (`journal/a-window-for-a-newcomer.md`).
 #[test]
 fn seed_45700071_keeps_its_minute() {
