@@ -1,18 +1,21 @@
 //! The randomness and the skip lists from which blocks get their orders (O1, O2).
 
-use crate::Ledger;
+use crate::{Ledger, toss::Outcome};
 use lattice_protocol::{Digest, Seats, ValidatorId};
-use lattice_rules::sampling::{Draw, Order, SkipList, TOSS_TERMS, windows};
+use lattice_rules::sampling::{Draw, Order, SkipList, TOSS_TERMS, spread, windows};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 /// An order uses the first lists of the terms that lie so many before its own. To know a seed when
 /// they name a list, liars must lead 21 terms in a row. Slow heights and W12 make short terms.
 const LIST_TERMS: [usize; 2] = [20, 21];
-/// No list from after a toss's call may come into use while that gives the seeds.
+/// While a toss gives the seeds, its orders go through the lists from before its call.
 const _: () = assert!(TOSS_TERMS <= LIST_TERMS[0] as u64 + 1);
 /// Or those of so many heights before it, if they are newer: no term has over four.
 const LIST_AGES: [usize; 2] = [80, 84];
+
+/// A leader can give one window so many times its share of the height's blocks.
+const MOST_SHARES: usize = 3;
 
 /// A height's randomness, which only its leader knew before.
 #[derive(Clone, Copy, Debug)]
@@ -24,15 +27,41 @@ pub struct Chance {
 }
 
 /// A height's orders: rotations of one shuffle, so that their samples lie side by side.
-pub(crate) struct Windows {
+pub struct Windows {
     shuffle: Order,
     /// A lying leader sees them before it fills them, so each is a free try.
     count: usize,
+    /// How many blocks have taken each, and any.
+    taken: Vec<usize>,
+    blocks: usize,
 }
 
 impl Windows {
-    /// That of the height's `nth` block, from 0.
-    pub fn order(&self, nth: usize) -> Order {
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn at(&self, window: usize) -> Order {
+        self.shuffle.window_at(window, self.count)
+    }
+
+    /// Whether the next block may choose it. A lying leader must not give a few validators all of its blocks.
+    pub fn has_room(&self, window: usize) -> bool {
+        let most = (MOST_SHARES * (self.blocks + 1)).div_ceil(self.count);
+        self.taken.get(window).is_some_and(|&taken| taken < most)
+    }
+
+    /// The next block's: the `chosen` one if that has room, and otherwise by turns.
+    pub fn take(&mut self, chosen: Option<usize>) -> usize {
+        let window =
+            chosen.filter(|&it| self.has_room(it)).unwrap_or(spread(self.blocks, self.count));
+        self.taken[window] += 1;
+        self.blocks += 1;
+        window
+    }
+
+    /// That of the `nth` block, from 0, where no one chooses.
+    pub(crate) fn order(&self, nth: usize) -> Order {
         self.shuffle.window(nth, self.count)
     }
 }
@@ -78,22 +107,33 @@ impl Orders {
         seats: &Seats,
         margin: u16,
         last: SkipList,
-        toss: Option<(Digest, &SkipList)>,
+        toss: Option<Outcome>,
     ) -> Windows {
-        let seed = Digest::of(&[b"lattice-order\0", &toss.map_or(self.seed, |(seed, _)| seed).0]);
-        let walks = self.walks(seats, toss.map(|(_, list)| list));
+        let seed = Digest::of(&[b"lattice-order\0", &toss.map_or(self.seed, |it| it.seed).0]);
+        let walks = self.walks(seats, toss);
         let draw = Draw { seed, seats: seats.clone(), last, walks, start: 0 };
-        Windows { shuffle: draw.into(), count: windows(seats, margin) }
+        let count = windows(seats, margin);
+        Windows { shuffle: draw.into(), count, taken: vec![0; count], blocks: 0 }
     }
 
-    fn walks(&self, seats: &Seats, tossed: Option<&SkipList>) -> [SkipList; 3] {
+    fn walks(&self, seats: &Seats, toss: Option<Outcome>) -> [SkipList; 3] {
         let none = SkipList::new(seats, []);
-        let [newer, older] = [0, 1].map(|walk| {
-            let mut starts = (0..LIST_AGES[walk]).filter(|age| self.term_starts >> age & 1 == 1);
-            let age = starts.nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]);
-            self.lists.get(age).unwrap_or(&none)
-        });
-        [&none, newer, tossed.unwrap_or(older)].map(SkipList::clone)
+        let starts = |ages: Range<usize>| ages.filter(|age| self.term_starts >> age & 1 == 1);
+        let aged = |walk: usize| {
+            self.lists
+                .get(starts(0..LIST_AGES[walk]).nth(LIST_TERMS[walk]).unwrap_or(LIST_AGES[walk]))
+        };
+        let [newer, older] = match toss {
+            None => [aged(0), aged(1)],
+            // This counts back from the call. Liars know their seeds, and could otherwise pick among
+            // the lists by leaving out views.
+            Some(Outcome { list, term, heights, .. }) => {
+                let terms = LIST_TERMS[0].saturating_sub(self.term.saturating_sub(term) as usize);
+                let age = starts(heights..self.lists.len()).nth(terms);
+                [age.map(|age| &self.lists[age]), Some(list)]
+            }
+        };
+        [None, newer, older].map(|list| list.unwrap_or(&none).clone())
     }
 
     /// A list's length and weights follow from the set, and these are still to be used.
@@ -109,9 +149,18 @@ impl Orders {
 }
 
 impl Ledger {
+    /// Those of the next height, unless that ends a toss.
+    pub fn windows_after(&self, chance: Chance) -> Windows {
+        let (mut orders, mut tosses) = (self.orders.clone(), self.tosses.clone());
+        orders.begin_height(&self.seats, chance, &[]);
+        tosses.begin_height(chance);
+        let margin = crate::accepting_margin(&self.rules);
+        orders.draw(&self.seats, margin, self.last_in_orders(), tosses.in_force())
+    }
+
     /// The lists of the last height's orders.
     pub fn lists_in_use(&self) -> [SkipList; 3] {
-        self.orders.walks(&self.seats, self.tosses.in_force().map(|(_, list)| list))
+        self.orders.walks(&self.seats, self.tosses.in_force())
     }
 
     /// O1: those who come last in a new order, so that no list need name them.

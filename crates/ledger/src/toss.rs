@@ -20,12 +20,24 @@ pub struct Toss {
     pub id: u64,
     pub called_us: u64,
     term: u64,
+    /// Since its call.
+    heights: usize,
     /// At least one. Each height draws one of them, so a slow validator can be spared a part of its share.
     pub lists: Arc<[SkipList]>,
     /// Those whose coins are missing.
     pub awaited: Arc<BTreeSet<ValidatorId>>,
     /// The exclusive or of the others' faces, which their order in the log cannot vary.
     mix: Digest,
+}
+
+/// What a toss gives one height's orders.
+#[derive(Clone, Copy)]
+pub(crate) struct Outcome<'a> {
+    pub seed: Digest,
+    pub list: &'a SkipList,
+    /// The term of its call, and the heights since.
+    pub term: u64,
+    pub heights: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +56,9 @@ pub(crate) struct Tosses {
 impl Tosses {
     pub fn begin_height(&mut self, chance: Chance) {
         self.beacon = chance.beacon;
-        // Later orders use a list from after the call, whose leader may have known the outcome.
         for toss in [&mut self.open, &mut self.done] {
             toss.take_if(|toss| chance.term >= toss.term + TOSS_TERMS);
+            toss.iter_mut().for_each(|toss| toss.heights += 1);
         }
     }
 
@@ -55,12 +67,12 @@ impl Tosses {
         *self = Self { earned_us: self.earned_us, ..Self::default() };
     }
 
-    /// This height's seed and its list. The seed leaves out the running hash, or liars could search all their ways
+    /// The seed leaves out the running hash, or liars could search all their ways
     /// through the next terms anew with each toss. It picks the list, so that is no further choice.
-    pub fn in_force(&self) -> Option<(Digest, &SkipList)> {
-        let Toss { mix, lists, .. } = self.done.as_ref()?;
+    pub fn in_force(&self) -> Option<Outcome<'_>> {
+        let &Toss { mix, ref lists, term, heights, .. } = self.done.as_ref()?;
         let seed = Digest::of(&[&mix.0, &self.beacon.0]);
-        Some((seed, &lists[usize::from(seed.0[0]) % lists.len()]))
+        Some(Outcome { seed, list: &lists[usize::from(seed.0[0]) % lists.len()], term, heights })
     }
 
     pub fn admit(&self, coin: &Coin) -> Result<(), Admissibility> {
@@ -121,6 +133,6 @@ impl Ledger {
         let awaited = Arc::new(asked.into_iter().take(self.seats.faulty() + 1).collect());
         let id = u64::from_be_bytes(self.orders.seed.0.as_chunks().0[0]);
         let (called_us, term, mix) = (self.now_us, self.orders.term, Digest::default());
-        tosses.open = Some(Toss { id, called_us, term, lists, awaited, mix });
+        tosses.open = Some(Toss { id, called_us, term, heights: 0, lists, awaited, mix });
     }
 }

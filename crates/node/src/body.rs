@@ -40,6 +40,8 @@ pub struct Body {
     pub drops_doubtful_motions: bool,
     /// The lists for which the leader calls a toss, if any (O4).
     pub toss: Vec<Vec<ValidatorId>>,
+    /// Those that the leader has chosen for its blocks (O1).
+    pub windows: Vec<u8>,
 }
 
 /// Reports or readings of one block name it once, which saves a third.
@@ -146,6 +148,8 @@ struct Packed {
     puts_off_changes: bool,
     drops_doubtful_motions: bool,
     toss: Vec<Signers>,
+    /// It stays last, for [`Body::choosing_windows`].
+    windows: Vec<u8>,
 }
 
 impl Body {
@@ -169,6 +173,7 @@ impl Body {
             puts_off_changes: false,
             drops_doubtful_motions: false,
             toss: Vec::new(),
+            windows: Vec::new(),
         };
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
     }
@@ -189,6 +194,12 @@ impl Body {
         Self::amended(bytes, |packed| Packed { toss, ..packed })
     }
 
+    /// Likewise. Most batches have some, so this replaces the empty list at the end and reads nothing else.
+    pub fn choosing_windows(bytes: &[u8], windows: &[u8]) -> Bytes {
+        let front = bytes.strip_suffix(&[0]).expect("it is our own, and has none");
+        postcard::to_extend(windows, front.to_vec()).expect("bytes are plain data").into()
+    }
+
     fn amended(bytes: &[u8], amend: impl FnOnce(Packed) -> Packed) -> Bytes {
         let packed = amend(postcard::from_bytes(bytes).expect("it is our own"));
         postcard::to_stdvec(&packed).expect("entries are plain data").into()
@@ -206,6 +217,7 @@ impl Body {
             puts_off_changes,
             drops_doubtful_motions,
             toss,
+            windows,
         } = postcard::from_bytes(bytes).ok()?;
         if toss.len() > TOSS_LISTS {
             return None;
@@ -234,6 +246,7 @@ impl Body {
             puts_off_changes,
             drops_doubtful_motions,
             toss: toss.iter().map(|names| names.iter().collect()).collect(),
+            windows,
         })
     }
 
@@ -280,6 +293,7 @@ impl Body {
         };
         let needed = self.signatures() * LONGEST_ENTRY_BYTES
             + self.entries.iter().map(parts_bytes).sum::<usize>()
+            + self.windows.len().min(self.signatures())
             + self.vouches() * LONGEST_LINE_BYTES;
         self.encoded_bytes > needed + MOST_OTHER_BYTES
     }
@@ -320,5 +334,7 @@ mod tests {
         assert_eq!(encode(&readings).len(), encode(&reports).len());
         let both = [&reports[..], &readings].concat();
         assert_eq!(Body::decode(&encode(&both)).unwrap().entries, both);
+        let chosen = Body::decode(&Body::choosing_windows(&encode(&both), &[7; 200])).unwrap();
+        assert_eq!((chosen.entries, chosen.windows), (both, vec![7; 200]));
     }
 }

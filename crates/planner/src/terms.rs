@@ -43,6 +43,8 @@ impl Terms {
         let missing = ledger.open_toss().map_or(0, |toss| toss.awaited.len());
         if std::mem::replace(&mut self.missing_coins, missing) != missing {
             self.last_coin_us = now_us;
+            // One toss has worked, so the next gets its time too.
+            self.lacking_since_us.take_if(|_| missing == 0);
         }
         // With no coin at all, its call is not final yet, and another would fare no better.
         let is_spoilt = missing <= ledger.seats().faulty()

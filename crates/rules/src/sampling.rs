@@ -121,6 +121,11 @@ fn affordable_windows(seats: &Seats, margin: u16) -> u128 {
     odds / (WALKS as u128 * SEEDS_FOR_A_WIN)
 }
 
+/// The one of `count` places that the `nth` takes, so that any number lie evenly.
+pub fn spread(nth: usize, count: usize) -> usize {
+    (usize::from((nth as u16).reverse_bits()) * count) >> u16::BITS
+}
+
 /// All that an [`Order`] follows from, and all of it that is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Draw {
@@ -142,6 +147,8 @@ pub struct Order {
     /// The first skips no one.
     pub walks: [SkipList; WALKS],
     pub seats: Seats,
+    /// What the seed gives, before any come last.
+    shuffle: Arc<[ValidatorId]>,
     seed: Digest,
     last: SkipList,
     start: u16,
@@ -156,11 +163,9 @@ impl From<Draw> for Order {
             let further = u64::from_be_bytes(*word) % (order.len() - place) as u64;
             order.swap(place, place + further as usize);
         }
-        if !last.is_empty() {
-            let skipped: Vec<_> = order.extract_if(.., |id| last.skips(*id)).collect();
-            order.extend(skipped);
-        }
-        Self { validators: order.into(), walks, seats, seed, last, start: 0 }.rotated(start.into())
+        let shuffle: Arc<[_]> = order.into();
+        Self { validators: shuffle.clone(), shuffle, walks, seats, seed, last, start }
+            .beginning_at(start.into())
     }
 }
 
@@ -172,25 +177,26 @@ impl From<Order> for Draw {
 
 impl Order {
     /// The order of a height's `nth` block, from 0, which begins at one of `windows` evenly spaced
-    /// positions of this one. Each is as random as the first. They are taken in the order of the
+    /// positions of its shuffle. Each is as random as the first. They are taken in the order of the
     /// reversed bits of `nth`, so that any number of samples, of any length, lie evenly among the validators.
     pub fn window(&self, nth: usize, windows: usize) -> Self {
-        let window = (usize::from((nth as u16).reverse_bits()) * windows) >> u16::BITS;
-        self.clone().rotated(window * self.drawn() / windows)
+        self.window_at(spread(nth, windows), windows)
     }
 
-    /// How many do not come last.
-    fn drawn(&self) -> usize {
-        self.validators.len().saturating_sub(self.last.len())
+    pub fn window_at(&self, window: usize, windows: usize) -> Self {
+        self.clone().beginning_at(window * self.shuffle.len() / windows)
     }
 
-    fn rotated(mut self, positions: usize) -> Self {
-        let drawn = self.drawn();
-        if let Some(positions @ 1..) = positions.checked_rem(drawn) {
-            Arc::make_mut(&mut self.validators)[..drawn].rotate_left(positions);
-            self.start = ((usize::from(self.start) + positions) % drawn) as u16;
+    /// Liars can get themselves slashed once they know a seed. So that only takes them out of a window, and
+    /// does not move where it begins.
+    fn beginning_at(self, start: usize) -> Self {
+        let (before, after) = self.shuffle.split_at(start.min(self.shuffle.len()));
+        let mut validators = [after, before].concat();
+        if !self.last.is_empty() {
+            validators.retain(|&id| !self.last.skips(id));
+            validators.extend(self.shuffle.iter().filter(|&&id| self.last.skips(id)));
         }
-        self
+        Self { validators: validators.into(), start: start as u16, ..self }
     }
 
     pub fn first(&self, count: usize) -> &[ValidatorId] {

@@ -108,6 +108,17 @@ fn a_window_is_stored_as_its_draw_and_leaves_the_benched_last() {
     }
 }
 
+/// Liars choose who is slashed, and may know the seed by then.
+#[test]
+fn a_slash_only_takes_a_validator_out_of_each_window() {
+    let slashed = [3, 40, 41, 80];
+    let (before, after) = (order(90, 0, &[], &[]), order(90, 0, &slashed, &[]));
+    for nth in 0..16 {
+        let (before, after) = (before.window(nth, 16), after.window(nth, 16));
+        assert!(before.validators.iter().filter(|id| !slashed.contains(id)).eq(after.first(86)));
+    }
+}
+
 fn order(validators: u16, seed: u16, last: &[u16], skipped: &[u16]) -> Order {
     order_of(Seats::full(validators), seed, last, skipped)
 }

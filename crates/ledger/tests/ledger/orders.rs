@@ -18,6 +18,27 @@ fn a_producer_cannot_choose_its_order_and_a_leader_has_few_to_choose_from() {
 }
 
 #[test]
+fn a_leader_chooses_only_among_those_and_gives_none_four_times_its_share() {
+    let (net, chance) = (Net::new(900, 3, 30), first(Digest::default()));
+    let windows = net.ledger.windows_after(chance);
+    let taken = |chosen: &[u8]| {
+        let blocks =
+            Vec::from_iter((0..160).map(|nth| Entry::Block(signed(block(nth % 40, nth.into())))));
+        let mut ledger = net.ledger.clone();
+        let logged = ledger.apply_choosing(chosen, SECOND, chance, &blocks, &[]).logged;
+        let window = |block: &BlockRef| {
+            let order = &ledger.open_block(block.shard, block.slot).unwrap().order;
+            (0..windows.count()).position(|window| windows.at(window) == *order).unwrap()
+        };
+        Vec::from_iter(logged.iter().map(window))
+    };
+    assert_eq!(taken(&[5, 9, 2])[..3], [5, 9, 2]);
+    assert_eq!(taken(&[16, 255]), taken(&[]));
+    let crowded = taken(&[5; 160]).iter().filter(|&&window| window == 5).count();
+    assert!((30..40).contains(&crowded), "{crowded}");
+}
+
+#[test]
 fn a_leader_cannot_vary_the_next_term_by_the_length_of_its_own() {
     let next_order = |heights: u8| {
         let mut ledger = Net::new(30, 3, 5).ledger;

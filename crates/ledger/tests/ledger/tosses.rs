@@ -104,12 +104,18 @@ fn every_coin_changes_the_orders_and_no_leader_can() {
 #[test]
 fn a_toss_gives_the_same_orders_whoever_has_led_since() {
     let mut log = Log::new();
+    for height in 0..50 {
+        log.skipped = height % 20..height % 20 + 5;
+        log.next(&[]);
+    }
     let coins = log.call(0..10);
     log.next(&coins);
     let mut other = log.clone();
     (0..4).for_each(|_| _ = log.next(&[]));
     other.height += 4;
-    assert_eq!(log.next(&[]), other.next(&[]));
+    let order = log.next(&[]);
+    assert_eq!(lengths(&order), [0, 5, 10]);
+    assert_eq!(order, other.next(&[]));
 }
 
 #[test]

@@ -57,6 +57,10 @@ impl Hashed {
     }
 }
 
+fn chance_of(view: u64, beacon: Digest) -> Chance {
+    Chance { beacon, term: term_of(view), starts_term: starts_term(view) }
+}
+
 impl State {
     pub fn genesis(committee: &Committee, now: Instant) -> Self {
         let verdicts = Frontier::default();
@@ -121,6 +125,11 @@ impl State {
         term_of(self.header.view) == term_of(view) && self.planner.wants_short_terms()
     }
 
+    /// Those that this validator would give so many `blocks` in a child, where its beacon for `view` has this `seed`.
+    pub fn choose_windows(&self, view: u64, seed: Digest, blocks: usize) -> Vec<u8> {
+        self.planner.choose_windows(&self.ledger, chance_of(view, seed), blocks)
+    }
+
     /// Applies `body`, whose digest is `body_digest`, and works out the header that follows.
     pub fn child(
         &self,
@@ -131,9 +140,9 @@ impl State {
         drift: Drift,
     ) -> Self {
         let mut ledger = Ledger::clone(&self.ledger);
-        let chance =
-            Chance { beacon: body.seed(), term: term_of(view), starts_term: starts_term(view) };
-        let mut effects = ledger.apply(time_us, chance, &body.entries, &body.skipped);
+        let chance = chance_of(view, body.seed());
+        let mut effects =
+            ledger.apply_choosing(&body.windows, time_us, chance, &body.entries, &body.skipped);
         if body.is_crowded {
             effects.alarms.extend(ledger.note_crowding());
         }

@@ -503,7 +503,7 @@ impl Usurper {
         let parent = self.batches.iter().find(|batch| batch.is(&certified.header))?;
         (proposal.leader() == self.me && parent.header.height == self.above).then_some(())?;
         let view = proposal.ballot().view;
-        let no_entries = (secret.beacon(&self.network, view), [0u8; 10]);
+        let no_entries = (secret.beacon(&self.network, view), [0u8; 12]);
         let body: bytes::Bytes = postcard::to_stdvec(&no_entries).unwrap().into();
         let header = Header {
             height: self.above + 1,

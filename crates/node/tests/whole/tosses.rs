@@ -67,7 +67,9 @@ async fn coins_wait_for_the_call_to_be_final_and_its_list_then_counts() {
     let ledger = cluster.node(0).settled().ledger.clone();
     let toss = ledger.toss_in_force().expect("all coins have come");
     assert!(toss.called_us + 3_500_000 < ledger.now_us(), "its call has not waited for finality");
-    assert!((0..45).filter(|&id| toss.lists[0].skips(id)).eq(UP..45));
+    // Those whose sheets were lost looked as dead as the dead.
+    let [.., list] = ledger.lists_in_use();
+    assert!(list.len() > 8 && (0..22).all(|id| !list.skips(id)), "{list:?}");
 }
 
 #[test]

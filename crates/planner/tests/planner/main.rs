@@ -10,3 +10,4 @@ mod pool;
 mod resizing;
 mod seats;
 mod sheets;
+mod windows;

@@ -12,6 +12,7 @@ mod honest_machines;
 mod hostile_logs;
 mod late_blocks;
 mod lines;
+mod mass_failures;
 mod objections;
 mod overloaded;
 mod provable_work;
