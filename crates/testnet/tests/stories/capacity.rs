@@ -52,9 +52,9 @@ fn lanes_that_are_offered_twice_what_they_carry_deliver_nine_tenths_of_it() {
             hardware.jitter = 0.12"
         )
     };
-    let at_capacity = summary(&format!("duration = '2m'\n{}", network(5000)), Timing::default());
+    let at_capacity = summary(&format!("duration = '2m'\n{}", network(4000)), Timing::default());
     assert!(at_capacity.longest_wait_s < Some(15.0), "{at_capacity}");
-    assert_carries(&overloaded(&network(2500), Timing::default()), 8.0, 5.0);
+    assert_carries(&overloaded(&network(2000), Timing::default()), 10.0, 5.0);
 }
 
 #[test]
