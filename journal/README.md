@@ -32,6 +32,7 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Lack of data is never a verdict: a block is parked, and then lapses | [parking](parking.md) |
 | Lanes report before a dispute opens | [early-reports](early-reports.md), [the-floor-of-a-dispute](the-floor-of-a-dispute.md) |
 | A height's samples lie side by side, as far as the sampling bound affords | [windows](windows.md) |
+| A toss of `f + 1` coins makes a skip list count at once, and leaders choose windows by their queues | [tosses](tosses.md), [choosing-windows](choosing-windows.md) |
 | No one is slashed for a block that an old release's lanes left open | [disputes-that-old-lanes-left-open](disputes-that-old-lanes-left-open.md) |
 
 ### Running blocks
