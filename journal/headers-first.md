@@ -72,4 +72,17 @@ The rate fell to 64 a second just after the heal, but that dip began 7 s before 
 
 Flows that share a full line crowd each other. At 2 Mbit/s the fetch takes 13% longer, and at 20 Mbit/s with a short queue peers send 1.4 to 1.55 times the batches' size, against 1.2.
 
-The snapshot is still fetched only once the batches above it have come, and from one peer. The headers name it, so it could start at once.
+## The snapshot beside the batches
+
+At `f1788e5b`, four returned nodes of `world-outage` knew that they were behind 2.5 s after the heal. They installed the snapshot 3 to 4 s later, and had executed the 21 heights above it 1.6 to 3 s after that.
+The snapshot was asked for only once those batches had come. The headers name it, so it now starts with them, on a line that has room for several runs. These are the model's seconds for 41 batches and a snapshot of 3 MB, on three seeds.
+
+| Line | Afterwards | Beside them |
+|---|---|---|
+| 100 Mbit/s, 20 ms | 2.3 to 2.4 | 2.0 to 2.2 |
+| 100 Mbit/s, 150 ms | 3.6 to 3.7 | 2.6 to 2.7 |
+| 100 Mbit/s, 280 ms | 5.1 to 5.2 | 3.5 to 3.7 |
+| 20 Mbit/s, 100 ms | 7.5 to 8.5 | **7.9 to 9.5** |
+| 2 Mbit/s, 40 ms | 79 to 84 | 77 to 85 |
+
+It still comes from one peer. Nothing can be checked before its end, so pieces from several would let one liar spoil all, and beside the batches it adds only 0.3 s on long paths.

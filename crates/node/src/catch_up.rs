@@ -83,12 +83,24 @@ impl Anchor {
     }
 }
 
+/// A snapshot that is fetched beside the batches above it, before its header has become the anchor.
+struct EarlySnapshot {
+    header: Header,
+    bytes: Option<Bytes>,
+}
+
+impl EarlySnapshot {
+    fn item(&self) -> Item {
+        Item::Snapshot { digest: self.header.snapshot }
+    }
+}
+
 /// Something whole and checked.
 pub enum Arrival {
     /// Newest first.
     Batches(Vec<Batch>),
-    /// They name the batches to fetch next.
-    Headers,
+    /// Headers or an early snapshot, which the next plan goes by.
+    Noted,
     /// See [`History::take_pages`].
     History,
     /// The first verdicts that the node lacks, after the tree before them. They end [`Anchor::continues`].
@@ -107,6 +119,7 @@ pub struct CatchUp {
     /// Those that lack behind these.
     ancestors: Ancestors,
     anchor: Option<Anchor>,
+    early: Option<EarlySnapshot>,
     /// The first verdicts that the node lacks, whose proof ties its own to the anchor's.
     continuation: Option<Item>,
     /// The hash of the first, once no peer has given it.
@@ -131,6 +144,7 @@ impl CatchUp {
             batches,
             ancestors: Ancestors::default(),
             anchor,
+            early: None,
             continuation,
             leaf,
             history,
@@ -191,7 +205,7 @@ impl CatchUp {
     /// Gives up the history that it was following.
     pub fn abandon(&mut self) {
         (self.goal, self.batches, self.anchor, self.continuation, self.leaf) = <_>::default();
-        self.ancestors = Ancestors::default();
+        (self.ancestors, self.early) = <_>::default();
     }
 
     /// `gap` is on the way to the goal, if there is one.
@@ -221,6 +235,7 @@ impl CatchUp {
             wanted.map(|wanted| self.batches.filter(is_worth_awaiting).unwrap_or(wanted));
         if let Some(item) = self.batches {
             self.downloads.want(item, self.downloads.fastest_source(), now);
+            self.plan_early_snapshot(chain, now);
             self.ancestors.want(item, &mut self.downloads, now);
         }
         if self.batches.is_none_or(|item| self.downloads.seems_gone(&item, now)) {
@@ -267,12 +282,35 @@ impl CatchUp {
         }
     }
 
+    /// It comes from one peer, so it leaves most of a wide line to the batches (`journal/headers-first.md`).
+    fn plan_early_snapshot(&mut self, chain: &Chain, now: Instant) {
+        let is_anchor = |header: &&Header| {
+            header.height.is_multiple_of(SNAPSHOT_HEIGHTS)
+                && header.height > chain.settled().header.height + REPLAYED_HEIGHTS
+                && self.early.as_ref().is_none_or(|early| early.header.height < header.height)
+        };
+        if let Some(&header) = self.ancestors.oldest().filter(is_anchor)
+            && self.anchor.is_none()
+            && self.downloads.room_for_batches(now).is_some()
+        {
+            let item = self.early.insert(EarlySnapshot { header, bytes: None }).item();
+            self.downloads.want(item, None, now);
+        }
+    }
+
+    /// The anchor's, if it came before the node could install it.
+    pub fn take_early_snapshot(&mut self) -> Option<Bytes> {
+        self.anchor.as_ref().filter(|_| self.continuation.is_none())?;
+        self.early.take()?.bytes
+    }
+
     fn plan_snapshot(&mut self, held: u64, now: Instant) {
         let is_tie_lost = self.leaf.is_some_and(|leaf| self.downloads.is_lost(&leaf, now));
         (self.continuation, self.leaf) = (None, None);
         let Some(Anchor { header, continues, is_untied, owed, .. }) = &mut self.anchor else {
             return;
         };
+        self.early.take_if(|early| early.header != *header);
         *is_untied = (*is_untied || is_tie_lost) && !self.knows_of_fork;
         let (size, mut item) = (header.verdict_count, Item::Snapshot { digest: header.snapshot });
         if held < size && !*is_untied && (held != continues.size() || held < *owed) {
@@ -281,7 +319,8 @@ impl CatchUp {
             let is_lost = self.downloads.was_asked_of_all(&item, now);
             self.leaf = is_lost.then_some(Item::Leaf { sequence: held, size });
         }
-        for item in [item].into_iter().chain(self.leaf) {
+        let is_held = self.early.as_ref().is_some_and(|it| it.bytes.is_some() && it.item() == item);
+        for item in (!is_held).then_some(item).into_iter().chain(self.leaf) {
             self.downloads.want(item, self.downloads.fastest_source(), now);
         }
     }
@@ -333,6 +372,7 @@ impl CatchUp {
     pub fn requests(&mut self, signers: Option<&Signers>, now: Instant) -> Vec<(Peer, Fetch)> {
         self.suspect.take_if(|item| self.downloads.seems_gone(item, now));
         let snapshot = self.anchor.as_ref().map(|at| Item::Snapshot { digest: at.header.snapshot });
+        let snapshot = snapshot.or(self.early.as_ref().map(EarlySnapshot::item));
         let (repair, remnant) = (self.repair_item(), self.salvage.item());
         let singles =
             [self.batches, self.continuation, self.leaf, snapshot, self.suspect, repair, remnant];
@@ -351,7 +391,7 @@ impl CatchUp {
                 batches.inspect(|it| self.ancestors.note_run(it, bytes.len())).map(Arrival::Batches)
             }
             (Item::Headers { newest, .. }, _) => {
-                self.ancestors.add_headers(newest, &bytes).then_some(Arrival::Headers)
+                self.ancestors.add_headers(newest, &bytes).then_some(Arrival::Noted)
             }
             (Item::Verdicts { from, to, size }, Some(lack)) if is_repair => {
                 item::check_page(&bytes, from, to, size, lack.root).map(Arrival::Repair)
@@ -386,7 +426,13 @@ impl CatchUp {
             self.leaf.take_if(|wanted| *wanted == item);
             self.repair.take_if(|_| is_repair);
         }
-        arrival
+        match (arrival, &mut self.early) {
+            (Some(Arrival::Snapshot(bytes)), Some(early)) if early.item() == item => {
+                early.bytes = Some(bytes);
+                Some(Arrival::Noted)
+            }
+            (arrival, _) => arrival,
+        }
     }
 
     pub fn history(&mut self) -> &mut History {

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{Item, chain::Chain};
 use lattice_ordering::Batch;
-use lattice_protocol::Digest;
+use lattice_protocol::{Digest, Header};
 use tokio::time::Instant;
 
 #[derive(Default)]
@@ -20,6 +20,7 @@ pub struct Ancestors {
     asked_headers: Option<Item>,
     /// Each with its height, newest first.
     digests: Vec<(Digest, u64)>,
+    oldest: Option<Header>,
     /// Those that lack, newest first.
     runs: Vec<Item>,
 }
@@ -70,6 +71,11 @@ impl Ancestors {
         }
     }
 
+    /// The header at which the row ends, once the headers have come.
+    pub fn oldest(&self) -> Option<&Header> {
+        self.oldest.as_ref()
+    }
+
     pub fn wants(&self, item: &Item) -> bool {
         self.asked_headers == Some(*item) || self.runs.contains(item)
     }
@@ -78,7 +84,7 @@ impl Ancestors {
     pub fn add_headers(&mut self, newest: Digest, bytes: &[u8]) -> bool {
         let Some(headers) = check_headers(bytes, newest) else { return false };
         self.digests = headers.iter().map(|header| (header.digest(), header.height)).collect();
-        self.asked_headers = None;
+        (self.oldest, self.asked_headers) = (headers.last().copied(), None);
         true
     }
 }

@@ -126,6 +126,9 @@ impl Study {
         if let Some(anchor) = self.catch_up.anchor() {
             self.chain.forget_before(anchor.header.view);
         }
+        if let Some(bytes) = self.catch_up.take_early_snapshot() {
+            self.install(bytes, now)?;
+        }
         self.catch_up.plan_history(self.archive.newest_hole(), now);
         let signers = self.notarization.as_ref().map(|it| &it.certificate.signers);
         Ok(self.catch_up.requests(signers, now))
@@ -153,7 +156,7 @@ impl Study {
 
     pub fn receive(&mut self, from: Peer, fetched: Fetched, now: Instant) -> Result<(), NodeError> {
         match self.catch_up.receive(from, fetched, now) {
-            None | Some(Arrival::History | Arrival::Headers) => {}
+            None | Some(Arrival::History | Arrival::Noted) => {}
             Some(Arrival::Batches(batches)) => {
                 for batch in batches {
                     if self.chain.hold(batch.clone(), now) {

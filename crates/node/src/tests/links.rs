@@ -14,7 +14,7 @@ use lattice_protocol::{
 };
 use lattice_store::{Archive, Lack};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 use tokio::time::Instant;
 
 /// Peers have taken two more snapshots by then, and have dropped this one.
@@ -127,11 +127,16 @@ impl Network {
 
     /// Full ones, as failed terms leave them. The laggard lacks all.
     fn with_batches(count: u64) -> Self {
-        let (mut network, body) = (Self::with_history(0, 1, 0), Bytes::from(vec![7; 250_000]));
-        let mut parent = network.chain.settled().digest;
-        for height in 1..=count {
+        Self::with_history(0, 1, 0).and_batches(empty_chain().settled().digest, 1..=count)
+    }
+
+    fn and_batches(self, mut parent: Digest, heights: RangeInclusive<u64>) -> Self {
+        let (mut network, body) = (self, Bytes::from(vec![7; 250_000]));
+        let snapshot = Digest::of(&[&network.snapshot]);
+        for height in heights {
             let (view, digest) = (height, Digest::of(&[&body]));
-            let header = Header { height, view, parent, body: digest, ..Header::default() };
+            let header =
+                Header { height, view, parent, body: digest, snapshot, ..Header::default() };
             network.chain.hold(Batch { header, body: body.clone() }, Instant::now());
             (parent, network.bytes) = (header.digest(), network.bytes + body.len());
         }
@@ -207,7 +212,7 @@ impl Network {
                     Some(Arrival::Batches(batches)) => {
                         batches.into_iter().for_each(|batch| _ = behind.hold(batch, now));
                         gap = match behind.lineage(self.gap.missing) {
-                            Lineage::Broken { missing, .. } => Some(Gap { missing, anchor: None }),
+                            Lineage::Broken { missing, anchor } => Some(Gap { missing, anchor }),
                             _ => None,
                         };
                     }
@@ -236,6 +241,9 @@ impl Network {
             }
             laggard.set_goal(Some(self.goal.clone()));
             laggard.plan(gap, &behind, 0, now);
+            if laggard.take_early_snapshot().is_some() {
+                gap = None;
+            }
             let hole = Lack { sequences: held..tree_size, tree_size, root };
             laggard.plan_history(gap.is_none().then_some(hole), now);
             for (peer, fetch) in laggard.requests(None, now) {
@@ -363,6 +371,18 @@ fn many_full_batches_come_from_several_peers_at_once() {
     }
     for link in [Link { queue_ms: 20, ..link(2e4, 100) }, link(2000.0, 40), link(512.0, 40)] {
         network.assert_prompt(link, &[Peer::Honest; 20], 1, 0.0);
+    }
+}
+
+#[test]
+fn a_snapshot_comes_beside_the_batches_above_it() {
+    for link in [link(1e5, 150), link(1e5, 280)] {
+        let [without, with] = [1, 3 << 20].map(|snapshot_bytes| {
+            let network = Network::with_history(0, 1, snapshot_bytes);
+            let network = network.and_batches(Digest::default(), 64..=104);
+            network.catch_up(link, &[Peer::Honest; 20], 0).seconds
+        });
+        assert!(with < without + 0.6, "{link:?}: {without} s for the batches, {with} s with it");
     }
 }
 
