@@ -15,7 +15,7 @@ But stand-ins were asked only once a seat was overdue, which is a height too lat
 
 ## Options
 
-These are simulated p99s of undisputed blocks, in seconds, with the runs of a block in brackets where we noted them. Each cell is one seed. `world-storm` ran for 40 s, `fast-calm` for 20, `realistic` for 120 and `world-outage` for 60.
+These are simulated p99s of undisputed blocks, in seconds, with the runs of a block in brackets where we noted them. Each figure is one seed. `world-storm` ran for 40 s, `fast-calm` for 20, `realistic` for 120 and `world-outage` for 60.
 
 | Idle lanes beyond the seats | `world-storm` | `fast-calm` | `realistic` | `world-outage` |
 |---|---|---|---|---|
@@ -30,14 +30,15 @@ Or the planner could pass over slow machines sooner. It pays no further run for 
 |---|---|---|
 | Three usual blocks, in `fast-calm`, on a later build | 2.31 and 2.18 (42), against 2.45 and 2.33 (40) | |
 | The same in `world-storm` | 2.40 and 2.31 (45), against 2.46 and 2.39 (43) | |
-| The same in `world-outage` | 8.6, against 7.9 | |
+| The same in `world-outage` | 8.6, 6.0, 6.2 and 9.6, against 7.9, 5.8, 6.0 and 8.7 | |
+| The same in `fast-2000` | 2.49, 2.45 and 2.51 (48), against 2.52, 2.54 and 2.56 (45) | |
 | 35% of it, in `fast-calm` | 2.32 (40.4) | 2.24 (48.3); on a second seed 2.15 against 2.19 |
 | 30 or 60% of it, in `world-storm` | 2.38, 2.43 | 2.19 at 60% |
 | Twice the usual block, in `world-storm` | | 2.27 and 2.21 (49.8), against 2.23 and 2.20 (48.0) |
 | The same in `world-outage` | | 11.4, against 10.4 |
 
 That is the cheaper way where slow machines are all that makes a runner last, as in `fast-calm`. It does nothing about distance, fetches or disputes, and beside reserves it only adds runs.
-Alone it would bring `fast-calm` near its goal. We left it out, since it had only simulated gains and may cost an outage more. `reserves-for-stragglers-prompt.patch` has it, with its switch.
+Alone it would bring `fast-calm` near its goal, and `fast-2000` to it. We left it out, since its gains are only simulated, and it lost more in the outage on all four seeds. `reserves-for-stragglers-prompt.patch` has it, with its switch.
 
 ## What was built
 
