@@ -56,16 +56,27 @@ The *short outage* is `world-outage` with its cut at 20 s, run for 40 to 45 s. P
 | On a later build and another seed: eight lists | 3.5 s | 6.5 / 6.6 |
 | The silent are named at once, without a habit of lateness | 2.5 s for most, and 4 s for all | 6.3 / 5.6 |
 
+The whole `world-outage` was then run on five seeds that I had not tuned on, from 741000. The new build also has [the choice of windows](choosing-windows.md), and that day's changes to crews, the door and the pace. All 230 bad blocks were punished in both.
+
+| Build | Disputed p99s | Undisputed p99s |
+|---|---|---|
+| `24f34ae4` | 8.8, 10.1, 9.4, 10.2, 8.0 | 10.7, 11.7, 10.1, 10.8, 9.2 |
+| `0ddbaa07` | 4.8, 4.6, 4.4, 5.1, 4.7 | 4.7, 6.7, 4.8, 7.5, 4.4 |
+
+**Among 1,023 real validators, the toss alone took the p99s from 33 / 25 to about 23 / 19.5 s.** That is one run each, and the second is from about 270 traced blocks, since the client's records were lost.
+A block's first seats fell from 66 to 50 within 10 s of the cut. But the lanes then delivered only about 216 blocks a second, on heights of 0.6 s, and the slowest still had 3 s of work queued. Around the heal, heights took 0.8 to 1.2 s.
+
 ## What went wrong, or did not help
 
 - **One list was too few.** Lists spare each slow machine a part of its share, by naming it in a part of them. With one frozen list the others got their whole share, and their queues grew to 6 s. A call now names eight, and each height's seed picks one.
 - **Coins came up to 2 s late on whole nodes.** A node that no client watches puts off checking finalizations. The simulator does not model that, and a test with 45 nodes showed it. A node whose coin is awaited now checks at once.
 - **Leaders called again and again while finality was held back,** which would have used up the budget in every hold. I saw that by reading. A toss now counts as spoilt only once some of its coins have come.
 - **Holding new blocks at the door until the toss has ended** should have saved 20 runs on each. It gave 6.4 / 7.1 against 5.8 / 6.0, on one seed. The quick lanes ran dry, and the held blocks then came in one burst. [A patch](choosing-windows.patch) has it.
+- **At most 130 blocks a height,** so that the first batch after a stall would not take 600 under the old lists, gained 0.6 and 0.8 s on two seeds that have such a stall. That is near the noise, and I did not build a rule for it.
 - **Filling the lists' last places** with machines of usual speed changed no p99 by more than 0.3 s, on four seeds.
 
 ## What is left
 
 - **A few liars can take the gain away.** Each can spoil one toss, and any lying leader can spend a call. [Short terms](short-terms.md) therefore stay, and begin when no toss has helped within about 2 s. The simulator's censors withhold their coins, but waste no calls.
-- **If the leader is among the lost,** the log stands still for 2 s, and the next batch takes 600 blocks under the old lists. Those seeds have p99s of 8 to 9 s, and the others 5.
-- **`third-down` does not gain.** Its disputes wait up to 28 s for the dead, because with exactly a quorum no one can be slashed. Any shorter wait lets liars go whom a restart of that length would have caught, so I left it. Its other disputes take 13 to 15 s, on the slowest of 600 single lanes.
+- **If the leader is among the lost,** the log stands still for 2 s, and the next batch takes 600 blocks under the old lists. Those seeds have undisputed p99s of 7 to 9 s, and the others 5.
+- **`third-down` does not gain.** Its disputes wait up to 28 s for the dead, because with exactly a quorum no one can be slashed. Any shorter wait lets liars go whom a restart of that length would have caught, so I left it. Its other disputes take 13 to 15 s, on the slowest of 600 single lanes. The p99s of five new seeds were 14.0, 14.9, 25.8, 29.4 and 30.1 s.
