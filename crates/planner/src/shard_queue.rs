@@ -68,16 +68,16 @@ impl<'a> ShardQueue<'a> {
         self.blocks = self.blocks.drain(kept..).take(1).collect();
     }
 
-    /// The slot to log next. No block overtakes into a place that is kept.
-    pub fn next(&mut self, is_place_kept: bool) -> Option<u32> {
+    /// The slot to log next, and its wait. No block overtakes into a place that is kept.
+    pub fn next(&mut self, is_place_kept: bool) -> Option<(u32, u64)> {
         let place = match self.is_chain {
             true => self.blocks.first().map(|_| 0)?,
             false => self.most_at_risk().or_else(|| self.in_turn(is_place_kept))?,
         };
-        let Waiting { slot, risk, .. } = self.blocks.remove(place);
+        let Waiting { slot, risk, wait_us, .. } = self.blocks.remove(place);
         self.blocks.iter_mut().filter(|it| it.risk == risk).for_each(|it| it.risk = None);
         self.history.note(slot);
-        Some(slot)
+        Some((slot, wait_us))
     }
 
     /// Time gives way to this: a slot that the ledger gives up is lost for good.
