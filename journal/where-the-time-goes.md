@@ -365,3 +365,19 @@ Undisputed blocks, 195 traced: waits of 8.08 / 26.00 s, limits of 0.69 / 1.16 s.
 
 **The question.** A skip list now counts after about 3 s in the simulator, a block no longer waits for its slowest seats, and a batch's signatures are checked on four threads. The simulator missed the last outage by a factor of three,
 and 180 validators on one host were too noisy to show a gain. So only the same 120 machines of eight cores and the same seeds can tell whether the list's delay was really the wait, and what is left behind it.
+
+One run of each at `f1788e5b`. **I lost the first host's records:** they were over the limit of a fetch, and I had given the machines back before I saw that. So these waits are of the traced blocks only. Each counts from the same block's submission in the earlier run
+to the median machine's verdict, plus 0.3 s for finality. Of the audit only its last figures were seen, for the outage: no wrong verdict, no honest slash, and a longest wait of 23.9 s.
+
+| p99 of traced blocks, disputed / undisputed | `093b0dff` | `f1788e5b` |
+|---|---|---|
+| `world-storm` | 4.2 / 3.5 s | 4.6 / 3.4 s |
+| `world-outage`, undisputed | 26.0 s | 19.5 s |
+
+The storm gained nothing. Its slowest blocks waited 1.7 s to be logged, which neither change touches. In the outage the toss did count: a new block had about 50 seats 10 s after the cut, where it had 66. But 52 to 57 machines still answered each block, against the 44
+that it needs, and those over 1.5 times as slow as the median waited 2.5 s for a lane. **So the list's delay was only part of the wait.** After the heal, 60 to 97 machines answered each block for 25 s.
+
+## After the door, windows by queue, and no reserves
+
+**The question.** The reserves are gone, leaders choose windows by the lanes' queues, the door admits what the log carries, and a new leader does not wait. Does the outage's backlog still grow? And are the gaps of 4 s after the heal failed terms? The lost records
+would have shown that, and no smaller network has those heights. The machines and seeds are the same.
