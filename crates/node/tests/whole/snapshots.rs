@@ -99,6 +99,7 @@ async fn a_snapshot_is_fetched_once_and_beside_the_full_batches_above_it() {
     let asked = asked.0.lock().unwrap();
     let is_snapshot = |it: &(_, Item)| matches!(it.1, Item::Snapshot { .. });
     let later = &asked[asked.iter().position(is_snapshot).unwrap() + 1..];
-    let is_above_it = |it: &(_, Item)| matches!(it.1, Item::Batches { above: 64..100, .. });
+    // The last run ends with the snapshot's own batch. Those from 100 on may be newer than the goal.
+    let is_above_it = |it: &(_, Item)| matches!(it.1, Item::Batches { above: 63..100, .. });
     assert!(later.iter().any(is_above_it) && !later.iter().any(is_snapshot), "{asked:?}");
 }
