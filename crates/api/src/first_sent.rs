@@ -64,7 +64,7 @@ mod tests {
 
     fn block(shard: u16, slot: u32) -> Signed<Manifest> {
         let (salt, result) = (HexBytes([0; 32]), HexBytes([0; 32]));
-        let block = Manifest { shard, slot, units: 1, salt, result, parent: None, code: None };
+        let block = Manifest::from(lattice_protocol::Block { shard, slot, units: 1, salt, result });
         Secret::test_producer(0, shard).sign(&Digest::default(), block)
     }
 

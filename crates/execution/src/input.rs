@@ -14,6 +14,8 @@ impl Parts {
     pub const PARENT: Self = Self(1);
     /// The executor has [`Executor::find_code`] and [`Executor::prepare`], and runs [`Input::code`].
     pub const CODE: Self = Self(2);
+    /// The executor works on the bytes that the block names as its data.
+    pub const DATA: Self = Self(4);
 
     #[must_use]
     pub const fn and(self, more: Self) -> Self {
@@ -27,9 +29,13 @@ impl Parts {
     /// An executor that ignored a part would give a result for another block than was signed.
     pub fn check(self, manifest: &Manifest) -> Result<(), Untaken> {
         // Without `..`, so that a new part cannot be forgotten here.
-        let Manifest { parent, code, shard: _, slot: _, units: _, salt: _, result: _ } = manifest;
-        let parts =
-            [("parent", parent.is_some(), Self::PARENT), ("code", code.is_some(), Self::CODE)];
+        let Manifest { parent, data, code, shard: _, slot: _, units: _, salt: _, result: _ } =
+            manifest;
+        let parts = [
+            ("parent", parent.is_some(), Self::PARENT),
+            ("data", data.is_some(), Self::DATA),
+            ("code", code.is_some(), Self::CODE),
+        ];
         let untaken = parts.into_iter().find(|&(_, has, part)| has && !self.contains(part));
         untaken.map_or(Ok(()), |(name, ..)| Err(Untaken(name)))
     }

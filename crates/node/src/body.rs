@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, HashMap};
 /// In any network. It fits a proposal, and a page of history beside the shorter batches before it.
 pub const MAX_BODY_BYTES: usize = 768 << 10;
 /// A block without parts, whose numbers are the largest.
-const LONGEST_ENTRY_BYTES: usize = 149;
+const LONGEST_ENTRY_BYTES: usize = 150;
 const LONGEST_PARENT_BYTES: usize = 69;
-const LONGEST_CODE_BYTES: usize = 37;
+const LONGEST_CONTENT_BYTES: usize = 37;
 /// The most petitions, the beacon and the skipped validators.
 const MOST_OTHER_BYTES: usize = 32 << 10;
 /// A line of a sheet whose numbers are the largest, and its block in the table.
@@ -250,7 +250,7 @@ impl Body {
         let parts_bytes = |entry: &Entry| match entry {
             Entry::Block(Signed { message, .. }) => {
                 message.parent.map_or(0, |_| LONGEST_PARENT_BYTES)
-                    + message.code.map_or(0, |_| LONGEST_CODE_BYTES)
+                    + message.contents().count() * LONGEST_CONTENT_BYTES
             }
             _ => 0,
         };

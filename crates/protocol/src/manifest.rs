@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
 
 const PARENT_TAG: u8 = 1;
-/// The tag between them is kept for a block's data.
+const DATA_TAG: u8 = 2;
 const CODE_TAG: u8 = 3;
 
 /// A block as its child names it, and as its shard's head is kept.
@@ -85,6 +85,10 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub parent: Option<Parent>,
+    /// The bytes that it works on, which validators get from each other and keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub data: Option<Content>,
     /// The code that it runs, which validators prepare outside its time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -102,6 +106,11 @@ impl Manifest {
         BlockRef { shard: self.shard, slot: self.slot, digest: Digest::of(&[&self.to_bytes()]) }
     }
 
+    /// Its data and then its code, as far as it names them.
+    pub fn contents(&self) -> impl Iterator<Item = Content> + use<> {
+        self.data.into_iter().chain(self.code)
+    }
+
     /// How a child names it.
     pub fn as_parent(&self) -> Parent {
         Parent { slot: self.slot, digest: self.reference().digest, result: self.result }
@@ -117,10 +126,8 @@ impl Manifest {
             [PARENT_TAG, part @ ..] => Parent::read(part).map(|(it, rest)| (Some(it), rest))?,
             rest => (None, rest),
         };
-        let (code, rest) = match rest {
-            [CODE_TAG, part @ ..] => Content::read(part).map(|(it, rest)| (Some(it), rest))?,
-            rest => (None, rest),
-        };
+        let (data, rest) = read_content(DATA_TAG, rest)?;
+        let (code, rest) = read_content(CODE_TAG, rest)?;
         rest.is_empty().then_some(Self {
             shard: u16::from_be_bytes(shard),
             slot: u32::from_be_bytes(slot),
@@ -128,14 +135,23 @@ impl Manifest {
             salt: HexBytes(salt),
             result: HexBytes(result),
             parent,
+            data,
             code,
         })
     }
 }
 
+/// The part with this tag if it comes next, and the bytes that follow.
+fn read_content(tag: u8, bytes: &[u8]) -> Option<(Option<Content>, &[u8])> {
+    match bytes.strip_prefix(&[tag]) {
+        Some(part) => Content::read(part).map(|(content, rest)| (Some(content), rest)),
+        None => Some((None, bytes)),
+    }
+}
+
 impl From<Block> for Manifest {
     fn from(Block { shard, slot, units, salt, result }: Block) -> Self {
-        Self { shard, slot, units, salt, result, parent: None, code: None }
+        Self { shard, slot, units, salt, result, parent: None, data: None, code: None }
     }
 }
 
@@ -155,9 +171,11 @@ impl Statement for Manifest {
             bytes.push(PARENT_TAG);
             bytes.extend(parent.to_bytes());
         }
-        if let Some(code) = self.code {
-            bytes.push(CODE_TAG);
-            bytes.extend(code.to_bytes());
+        for (tag, content) in [(DATA_TAG, self.data), (CODE_TAG, self.code)] {
+            if let Some(content) = content {
+                bytes.push(tag);
+                bytes.extend(content.to_bytes());
+            }
         }
         bytes
     }
@@ -168,7 +186,7 @@ impl Serialize for Manifest {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         match out.is_human_readable() {
             true => Self::serialize(self, out),
-            false => (self.block(), self.parent, self.code).serialize(out),
+            false => (self.block(), self.parent, self.data, self.code).serialize(out),
         }
     }
 }
@@ -178,7 +196,7 @@ impl<'de> Deserialize<'de> for Manifest {
         if input.is_human_readable() {
             return Self::deserialize(input);
         }
-        let (block, parent, code) = <(Block, _, _)>::deserialize(input)?;
-        Ok(Self { parent, code, ..block.into() })
+        let (block, parent, data, code) = <(Block, _, _, _)>::deserialize(input)?;
+        Ok(Self { parent, data, code, ..block.into() })
     }
 }

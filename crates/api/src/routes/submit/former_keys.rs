@@ -37,6 +37,7 @@ fn it_is_pending_and_no_other_report_under_that_key_is_answered() {
     let (network, key) = (*genesis.id(), |seat| Secret::test_validator(0, seat));
     let block = Manifest {
         parent: None,
+        data: None,
         code: None,
         shard: 0,
         slot: 0,
