@@ -134,6 +134,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         name: args.name.clone(),
         testnet: false,
         rules: args.rules()?,
+        data: None,
         validators: args.members()?,
         stakes: args.stakes.clone(),
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,

@@ -87,6 +87,9 @@ impl Ledger {
             Change::Extension(_) => {
                 change.stake().into_iter().for_each(|it| self.roster.restake(it));
                 change.new_head().into_iter().for_each(|it| self.blocks.set_head(it));
+                if let Some(rules) = change.new_data_rules() {
+                    self.blocks.quotas.set_rules(rules, self.now_us);
+                }
             }
             Change::Keys { validator, .. } => {
                 let is_rescue = self.governance.novices.contains(validator);

@@ -16,6 +16,7 @@ enum Subject {
     Shard(u16),
     Head(u16),
     Rules,
+    DataRules,
     Release(Release),
 }
 
@@ -33,6 +34,7 @@ impl Subject {
             | Change::AddShard { shard, .. }
             | Change::RetireShard { shard } => vec![Self::Shard(shard)],
             Change::Rules(_) => vec![Self::Rules],
+            Change::Extension(_) if change.new_data_rules().is_some() => vec![Self::DataRules],
             Change::Extension(_) => {
                 let release = Release::named_by(slice::from_ref(change)).map(Self::Release);
                 let head = change.new_head().map(|it| Self::Head(it.shard));

@@ -278,6 +278,9 @@ impl Change {
             (Self::Rules(new), _) => new.validate_v3().map_err(ChangeError::Rules),
             _ if self.expiry().is_some() || *self == Payroll.into() => Ok(()),
             _ if self.new_head().is_some() => Ok(()),
+            _ if let Some(new) = self.new_data_rules() => {
+                new.validate().map_err(ChangeError::Rules)
+            }
             _ if Release::named_by(slice::from_ref(self)).is_some() => Ok(()),
             _ if Election::named_by(slice::from_ref(self)).is_some() => Ok(()),
             (Self::Extension(_), _) => {

@@ -31,6 +31,11 @@ impl Content {
         self.length.get() as usize
     }
 
+    /// What a file of these bytes takes on a usual disk, and so what they cost a shard's quota.
+    pub fn room(&self) -> u64 {
+        u64::from(self.length.get()).next_multiple_of(4096)
+    }
+
     pub fn pieces(&self) -> usize {
         self.bytes().div_ceil(PIECE_BYTES)
     }

@@ -1,8 +1,8 @@
 //! The genesis file: a network's rules and keys.
 
 use crate::{
-    Anchor, Digest, HeadChange, HexBytes, Identity, IdentityError, MAX_AMOUNT, PROTOCOL_VERSION,
-    Parent, Rules, RulesError, Secret, ValidatorId, Weighing, points,
+    Anchor, DataRules, Digest, HeadChange, HexBytes, Identity, IdentityError, MAX_AMOUNT,
+    PROTOCOL_VERSION, Parent, Rules, RulesError, Secret, ValidatorId, Weighing, points,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,6 +41,10 @@ pub struct Genesis {
     /// Whether the secrets behind these keys are derived from a scenario's seed, and so public.
     pub testnet: bool,
     pub rules: Rules,
+    /// The rules for blocks' data and code. Left out if they are the defaults.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub data: Option<DataRules>,
     /// The probe time of the machine by which all the rules' times are meant. Without it the
     /// ledger takes the median of what the validators claim.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -83,6 +87,8 @@ pub enum GenesisError {
     Stakes,
     #[error("heads must be those of listed shards, and need protocol version 7 or later")]
     Heads,
+    #[error("rules for data need protocol version 7 or later; a motion can set them")]
+    Data,
     #[error("the rules say {stated} {what}, but {listed} are listed")]
     Count { what: &'static str, stated: u16, listed: usize },
     #[error("the key of {0} {1} is not a valid public key")]
@@ -107,6 +113,7 @@ impl Genesis {
             version: PROTOCOL_VERSION,
             name: format!("test-{seed}"),
             testnet: true,
+            data: None,
             reference_probe_ns: None,
             probe: None,
             validators: (0..rules.validators).map(member).collect(),
@@ -121,6 +128,11 @@ impl Genesis {
 
     /// The network's id, which every signature covers, directly or through a history's id.
     pub fn id(&self) -> Digest {
+        let id = self.id_without_data();
+        self.data.map_or(id, |it| Digest::of(&[b"lattice-data-genesis", &id.0, &it.to_bytes()]))
+    }
+
+    fn id_without_data(&self) -> Digest {
         let bytes = |(&shard, &head): (_, _)| HeadChange { shard, head: Some(head) }.to_bytes();
         let heads = Vec::from_iter(self.heads.iter().flat_map(bytes));
         match self.id_without_heads() {
@@ -200,6 +212,10 @@ impl Genesis {
         }
         if self.heads.keys().any(|&shard| shard >= self.rules.shards || self.version < 7) {
             return Err(GenesisError::Heads);
+        }
+        if let Some(data) = self.data {
+            (self.version >= 7).then_some(()).ok_or(GenesisError::Data)?;
+            data.validate()?;
         }
         let mut owners = HashMap::new();
         for (index, Member { identity, .. }) in self.validators.iter().enumerate() {

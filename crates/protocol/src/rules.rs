@@ -107,7 +107,7 @@ impl Default for Rules {
 #[error("{0}")]
 pub struct RulesError(pub &'static str);
 
-fn first_unmet(requirements: &[(bool, &'static str)]) -> Result<(), RulesError> {
+pub(crate) fn first_unmet(requirements: &[(bool, &'static str)]) -> Result<(), RulesError> {
     requirements.iter().find(|(met, _)| !met).map_or(Ok(()), |(_, why)| Err(RulesError(why)))
 }
 

@@ -27,7 +27,7 @@ pub use proved_page::{ProvedLeaf, ProvedPage};
 pub use remnant::Remnant;
 pub use repair::Lack;
 
-use crate::{DataFile, Disk, Note, Space, StoreError};
+use crate::{BlockFolder, DataFile, Disk, Note, Space, StoreError};
 use flushed::{Flushed, Row};
 use holes::Hole;
 use lattice_protocol::{
@@ -50,6 +50,7 @@ struct Shared {
     tail: RwLock<Tail>,
     /// Held through a flush, so that two cannot drain the same rows.
     flushing: Mutex<()>,
+    blocks: Arc<BlockFolder>,
 }
 
 struct Tail {
@@ -77,9 +78,10 @@ impl Tail {
 
 impl Archive {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
+        let blocks = Arc::new(BlockFolder::open(disk.clone()).map_err(StoreError::Blocks)?);
         let flushed = Flushed::open(disk)?;
         let tail = RwLock::new(Tail { frontier: flushed.frontier(), unflushed: Vec::new() });
-        Ok(Self(Arc::new(Shared { flushed, tail, flushing: Mutex::new(()) })))
+        Ok(Self(Arc::new(Shared { flushed, tail, flushing: Mutex::new(()), blocks })))
     }
 
     /// Call it before appending, with the tree that the journal says was flushed. Whatever of it
@@ -177,7 +179,12 @@ impl Archive {
         Note(self.0.flushed.tree.0.clone(), DataFile::Pauses)
     }
 
-    /// The size of the whole data folder.
+    /// The bytes that blocks name, as far as this node holds them.
+    pub fn blocks(&self) -> &Arc<BlockFolder> {
+        &self.0.blocks
+    }
+
+    /// The size of the data folder, without [`Self::blocks`].
     pub fn disk_bytes(&self) -> Result<u64, StoreError> {
         let disk = &self.0.flushed.tree.0;
         DataFile::ALL.iter().map(|&file| disk.len(file).map_err(StoreError::io(file))).sum()

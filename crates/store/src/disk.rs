@@ -1,6 +1,6 @@
 //! The few file operations that the store needs, so that a simulation can stand in for them.
 
-use crate::Owner;
+use crate::{BlockFiles, MemoryFiles, Owner};
 use std::{fmt, io, sync::Arc};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +70,10 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn sync(&self, file: DataFile) -> io::Result<()>;
     /// Runs `job` so that its syncs do not hold up the caller.
     fn in_background(&self, job: Box<dyn FnOnce() + Send>);
+    /// Where blocks' data and code lie. A disk that no node runs on has no need to keep any.
+    fn block_files(&self) -> Arc<dyn BlockFiles> {
+        Arc::new(MemoryFiles::default())
+    }
     /// Whom the folder's label named when it was opened.
     fn label(&self) -> Option<Owner> {
         None

@@ -23,6 +23,8 @@ pub enum StoreError {
     OtherValidator { found: ValidatorId, expected: ValidatorId },
     #[error("the disk failed on the data folder's file `{file}`: {cause}")]
     Io { file: DataFile, cause: io::Error },
+    #[error("cannot use the data folder's `blocks`: {0}")]
+    Blocks(io::Error),
     #[error("the journal takes no more writes after one has failed")]
     Poisoned,
     #[error("the data folder's file `{file}` is damaged: {detail}")]

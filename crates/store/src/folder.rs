@@ -7,7 +7,7 @@ mod view;
 pub use label::label_folder;
 pub use view::{FolderView, Ownership};
 
-use crate::{DataFile, Disk, Owner, Space, StoreError};
+use crate::{BlockFiles, DataFile, Disk, Owner, Space, StoreError, blocks::FolderFiles};
 use label::{FolderLabel, LABEL};
 use rustix::fs::{StatVfs, fstatvfs, statvfs};
 use std::{
@@ -19,6 +19,7 @@ use std::{
 };
 
 const LOCK: &str = "lock";
+const BLOCKS: &str = "blocks";
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -113,6 +114,10 @@ impl Disk for FolderDisk {
 
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         std::thread::spawn(job);
+    }
+
+    fn block_files(&self) -> Arc<dyn BlockFiles> {
+        Arc::new(FolderFiles(self.path.join(BLOCKS)))
     }
 
     fn label(&self) -> Option<Owner> {

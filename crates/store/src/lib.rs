@@ -2,6 +2,7 @@
 //! [`Archive`] of every verdict. `crates/store/README.md` gives the formats.
 
 mod archive;
+mod blocks;
 mod database;
 mod disk;
 mod error;
@@ -16,6 +17,7 @@ mod sealed;
 mod signing;
 
 pub use archive::{Archive, Lack, Latest, Page, ProvedLeaf, ProvedPage, Remnant};
+pub use blocks::{BlockBytes, BlockFiles, BlockFolder, MemoryFiles, Outlook, Part};
 pub use disk::{DataFile, Disk, Space};
 pub use error::StoreError;
 pub use folder::{FolderDisk, FolderView, Ownership, label_folder};

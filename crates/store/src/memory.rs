@@ -1,10 +1,10 @@
 //! A disk in memory that loses power, fills up and is restored from backups on demand.
 
-use crate::{DataFile, Disk};
+use crate::{BlockFiles, DataFile, Disk, MemoryFiles};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{fmt, io};
+use std::{fmt, io, sync::Arc};
 
 const SECTOR: usize = 512;
 
@@ -77,7 +77,7 @@ struct State {
 
 /// [`Self::crash`] and [`Self::copy`] give a new disk, which nothing done to the old one affects.
 #[derive(Default)]
-pub struct MemoryDisk(Mutex<State>);
+pub struct MemoryDisk(Mutex<State>, Arc<MemoryFiles>);
 
 impl MemoryDisk {
     pub fn new() -> Self {
@@ -89,13 +89,16 @@ impl MemoryDisk {
     pub fn crash(&self, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let files = self.0.lock().files.each_ref().map(|file| file.after_power_cut(&mut rng));
-        Self(Mutex::new(State { files, ..State::default() }))
+        Self(Mutex::new(State { files, ..State::default() }), self.1.crash().into())
     }
 
     /// The disk as a backup or a killed process leaves it. Unsynced writes stay unsynced.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self(Mutex::new(State { files: self.0.lock().files.clone(), ..State::default() }))
+        Self(
+            Mutex::new(State { files: self.0.lock().files.clone(), ..State::default() }),
+            self.1.copy().into(),
+        )
     }
 
     /// Lets this many more writes, resizes and syncs succeed; the rest find the disk full. What a
@@ -151,6 +154,10 @@ impl Disk for MemoryDisk {
     /// Its syncs take no time.
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
         job();
+    }
+
+    fn block_files(&self) -> Arc<dyn BlockFiles> {
+        self.1.clone()
     }
 }
 

@@ -279,6 +279,10 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             Some(head) => format!("shard {}'s head becomes {head}", it.shard),
             None => format!("shard {} loses its head, and takes blocks without parents", it.shard),
         },
+        Change::Extension(_) if let Some(it) = change.new_data_rules() => format!(
+            "a block's data or code may have {} bytes, is kept for {} s, and a shard's quota is {} bytes a second",
+            it.longest_bytes, it.kept_s, it.bytes_per_s
+        ),
         Change::Extension(_) if *change == Payroll.into() => {
             "these changes of stake are the roster's next payments".into()
         }

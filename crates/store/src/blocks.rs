@@ -1,0 +1,227 @@
+//! The folder of blocks' data and code: one file for each, named by its shard, length and root.
+//!
+//! A file is synced before it counts as held. [`BlockFolder::tend`] then reads every verdict once, and
+//! writes into the name until when the file must be kept. An empty file's name says how far it has
+//! read, so a restart takes up the verdicts that it has missed.
+
+mod files;
+mod holdings;
+
+pub use files::{BlockFiles, MemoryFiles};
+pub use holdings::{BlockBytes, Part};
+
+pub(crate) use files::FolderFiles;
+
+use crate::{Disk, Space};
+use bytes::Bytes;
+use holdings::Holdings;
+use lattice_protocol::{Content, Decision, Verdict};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, io, sync::Arc};
+
+const MARK: &str = "read-";
+/// Bytes leave the journal this much of its volume, or a twentieth if that is less, since a node stops
+/// when its journal cannot grow.
+const RESERVE_BYTES: u64 = 1 << 30;
+/// A node that has jumped to a snapshot fetches the verdicts between within seconds.
+const LONGEST_GAP_US: u64 = 60_000_000;
+const VERDICTS_A_ROUND: u64 = 20_000;
+/// The mark costs a sync, and its loss only a second reading.
+const MARKS_APART_US: u64 = 10_000_000;
+
+/// The final state, as far as it decides what is kept.
+pub struct Outlook<'a> {
+    pub now_us: u64,
+    pub verdict_count: u64,
+    /// What blocks name that are in the log and have no verdict.
+    pub undecided: BTreeSet<Part>,
+    /// For a block that was accepted at the given time.
+    pub kept_until_us: &'a dyn Fn(u64) -> u64,
+    /// `None` if it cannot be read now.
+    pub verdict: &'a dyn Fn(u64) -> Option<Verdict>,
+}
+
+pub struct BlockFolder {
+    disk: Arc<dyn Disk>,
+    files: Arc<dyn BlockFiles>,
+    /// Never held during IO.
+    holdings: Mutex<Holdings>,
+    /// Held while a name is used or changed, and never during a sync.
+    naming: Mutex<()>,
+    reading: Mutex<Reading>,
+}
+
+#[derive(Default)]
+struct Reading {
+    /// The first verdict that has yet to be read. Unknown if the mark is lost.
+    next: Option<u64>,
+    mark: Option<String>,
+    marked_us: u64,
+    stuck_since_us: Option<u64>,
+}
+
+impl BlockFolder {
+    pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let (files, mut holdings) = (disk.block_files(), Holdings::default());
+        let mut reading = Reading::default();
+        let mut names = files.list()?;
+        names.sort();
+        for name in names {
+            let spare = match name.strip_prefix(MARK).and_then(|next| next.parse::<u64>().ok()) {
+                // A backup that was copied while the node ran may have two, and the earlier is safe.
+                Some(next) if reading.next.is_none_or(|other| next < other) => {
+                    reading.next = Some(next);
+                    reading.mark.replace(name)
+                }
+                Some(_) => Some(name),
+                None => holdings.find(name),
+            };
+            spare.map_or(Ok(()), |name| files.remove(&name))?;
+        }
+        let (holdings, reading) = (Mutex::new(holdings), Mutex::new(reading));
+        Ok(Self { disk, files, holdings, naming: Mutex::default(), reading })
+    }
+
+    /// Runs `job` so that its syncs do not hold up the caller.
+    pub fn in_background(self: &Arc<Self>, job: impl FnOnce(&Self) + Send + 'static) {
+        let folder = self.clone();
+        self.disk.in_background(Box::new(move || job(&folder)));
+    }
+
+    /// It needs no IO. If a block that names the part is logged within a minute, the part stays.
+    pub fn has(&self, part: &Part) -> bool {
+        self.holdings.lock().has(part)
+    }
+
+    /// [`Self::has`], and gives a part that no block in the log names its whole time again.
+    pub fn renew(&self, part: &Part) -> bool {
+        self.holdings.lock().renew(part)
+    }
+
+    /// Of this shard's parts that no open or accepted block names.
+    pub fn loose_bytes(&self, shard: u16) -> u64 {
+        self.holdings.lock().loose_bytes(shard)
+    }
+
+    pub fn bytes(&self) -> BlockBytes {
+        self.holdings.lock().bytes()
+    }
+
+    /// Gives only bytes that have the part's root. After a failure the part is not held until it is
+    /// written again.
+    pub fn read(&self, part: &Part) -> Option<Bytes> {
+        let opened = {
+            let _naming = self.naming.lock();
+            let name = self.holdings.lock().name(part)?;
+            self.files.open(&name)
+        };
+        let cause = match opened.and_then(|read| read(part.1.bytes())) {
+            Ok(bytes) if Content::of(&bytes) == Some(part.1) => return Some(bytes),
+            Ok(_) => "it has other bytes".into(),
+            Err(cause) => cause.to_string(),
+        };
+        let (shard, root) = (part.0, part.1.root);
+        tracing::error!(shard, %root, cause, "a file in the folder `blocks` is damaged");
+        self.holdings.lock().note_damage(part);
+        None
+    }
+
+    /// The caller has checked the bytes. They outlast a power cut once this returns.
+    pub fn write(&self, part: &Part, bytes: &Bytes) -> io::Result<()> {
+        if self.renew(part) {
+            return Ok(());
+        }
+        let is_short = |Space { free_bytes, total_bytes }| {
+            free_bytes < part.1.room() + RESERVE_BYTES.min(total_bytes / 20)
+        };
+        if self.disk.space().is_some_and(is_short) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let draft = self.holdings.lock().draft_name();
+        let placed = self.files.write(&draft, bytes).and_then(|()| {
+            let _naming = self.naming.lock();
+            let name = self.holdings.lock().expect(part);
+            self.files.rename(&draft, &name)
+        });
+        placed.inspect_err(|_| _ = self.files.remove(&draft))?;
+        self.files.sync_names()?;
+        self.holdings.lock().note_written(part);
+        Ok(())
+    }
+
+    /// If it holds nothing, these verdicts need no reading, and it needs no tending. It takes no IO.
+    pub fn skip_if_empty(&self, verdict_count: u64) -> bool {
+        let is_empty = self.holdings.lock().is_empty();
+        if let Some(mut reading) = self.reading.try_lock().filter(|_| is_empty) {
+            (reading.next, reading.stuck_since_us) = (Some(verdict_count), None);
+        }
+        is_empty
+    }
+
+    /// Notes what the latest verdicts promise, and frees what nothing keeps.
+    pub fn tend(&self, outlook: &Outlook) -> io::Result<()> {
+        let Some(mut reading) = self.reading.try_lock() else { return Ok(()) };
+        let is_current = self.read_verdicts(&mut reading, outlook);
+        let renamed = self.holdings.lock().misnamed();
+        for part in renamed {
+            let _naming = self.naming.lock();
+            let Some((old, new)) = self.holdings.lock().renaming(&part) else { continue };
+            match self.files.rename(&old, &new) {
+                Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cause),
+                _ => self.holdings.lock().note_renamed(&part),
+            }
+        }
+        // A verdict that is still to be read may keep any of them.
+        if is_current {
+            let due = self.holdings.lock().review(outlook.now_us, &outlook.undecided);
+            for part in due {
+                let _naming = self.naming.lock();
+                let name = self.holdings.lock().give_up(&part);
+                name.map_or(Ok(()), |name| self.files.remove(&name))?;
+            }
+        }
+        self.move_mark(&mut reading, outlook.now_us)
+    }
+
+    /// Says whether it has read them all.
+    fn read_verdicts(&self, reading: &mut Reading, outlook: &Outlook) -> bool {
+        let Outlook { now_us, verdict_count, kept_until_us, .. } = *outlook;
+        let is_given_up = reading.stuck_since_us.is_some_and(|it| now_us > it + LONGEST_GAP_US);
+        let next = reading.next.filter(|&next| next <= verdict_count && !is_given_up);
+        let mut next = next.unwrap_or_else(|| {
+            // Any verdict that it cannot read may have accepted any of them.
+            self.holdings.lock().keep_all(kept_until_us(now_us));
+            verdict_count
+        });
+        let first = next;
+        for verdict in (next..verdict_count.min(next + VERDICTS_A_ROUND)).map_while(outlook.verdict)
+        {
+            next += 1;
+            let Some(block) = verdict.statement().filter(|_| verdict.decision == Decision::Accept)
+            else {
+                continue;
+            };
+            let until_us = kept_until_us(verdict.closed_us);
+            block.contents().for_each(|it| self.holdings.lock().keep(&(block.shard, it), until_us));
+        }
+        let is_stuck = next == first && next < verdict_count;
+        reading.stuck_since_us = is_stuck.then(|| reading.stuck_since_us.unwrap_or(now_us));
+        reading.next = Some(next);
+        next == verdict_count
+    }
+
+    fn move_mark(&self, reading: &mut Reading, now_us: u64) -> io::Result<()> {
+        let mark = reading.next.map(|next| format!("{MARK}{next}"));
+        let is_due = reading.mark.is_none() || now_us.abs_diff(reading.marked_us) >= MARKS_APART_US;
+        let is_of_use = is_due && mark != reading.mark && !self.holdings.lock().is_empty();
+        let Some(mark) = mark.filter(|_| is_of_use) else { return Ok(()) };
+        // The names must hold all that the verdicts before the mark have promised.
+        self.files.sync_names()?;
+        match reading.mark.take() {
+            Some(old) => self.files.rename(&old, &mark)?,
+            None => self.files.write(&mark, &Bytes::new())?,
+        }
+        (reading.mark, reading.marked_us) = (Some(mark), now_us);
+        Ok(())
+    }
+}
