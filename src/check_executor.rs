@@ -1,51 +1,50 @@
 use crate::{
     exit,
     output::Output,
-    producing::name_code,
+    producing::Named,
     worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
 use lattice_api::wire::word;
 use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks, serve_checks};
 use lattice_protocol::{Block, Digest, Manifest, Parent};
-use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
-use std::{fmt, path::PathBuf, process::ExitCode};
-
-/// How the process that makes the checks ends. An executor's own exit is unlikely to give either.
-const PASSED: u8 = 200;
-const FAILED: u8 = 201;
+use std::{fmt, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lattice check-executor
-  lattice check-executor --shard 3 --units 5000000 --salt \"$(sha256sum < block | cut -c-64)\" --json
+  lattice check-executor --shard 3 --units 5000000 --data block.bin --json
 
 It checks that a confined worker starts soon, that results are equal however a run is cut, that calls are
-short, that the time which a lane would sign is the time that a run took, that the probe is steady,
-and that any data source fetches and releases data. It runs the executor's test block, or makes one
-up. A real block of up to a second shows more, so name one too, in the folder where a node would run.
+short, that the time which a lane would sign is the time that a run took, and that the probe is steady.
+It runs the executor's test block, or makes one up. A real block of up to a second shows more, so name
+one too, in the folder where a node would run.
 
 Exits 0 if all checks pass, and 1 if one fails.")]
+#[command(group = clap::ArgGroup::new("block").args(["data", "salt"]).multiple(true))]
 pub struct Args {
-    /// The salt of a block to fetch and run, as 64 hexadecimal digits
+    /// The data of a block to run
+    #[arg(long, value_name = "FILE", requires = "units", value_parser = Named::read)]
+    data: Option<Named>,
+    /// The salt of a block to run, as 64 hexadecimal digits
     #[arg(long, value_name = "HEX", requires = "units")]
     salt: Option<Digest>,
     /// That block's size, in the executor's units
-    #[arg(long, requires = "salt", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, requires = "block", value_parser = clap::value_parser!(u64).range(1..))]
     units: Option<u64>,
     /// That block's shard
-    #[arg(long, default_value_t = 0, requires = "salt")]
+    #[arg(long, default_value_t = 0, requires = "block")]
     shard: u16,
     /// That block's slot
-    #[arg(long, default_value_t = 0, requires = "salt")]
+    #[arg(long, default_value_t = 0, requires = "block")]
     slot: u32,
     /// The result of that block's parent, if it names one
-    #[arg(long, value_name = "HEX", requires = "salt")]
+    #[arg(long, value_name = "HEX", requires = "block")]
     parent_result: Option<Digest>,
-    /// A copy of the code that it names, which the executor must find too
-    #[arg(long, value_name = "FILE", requires = "salt")]
-    code: Option<PathBuf>,
+    /// The code that it names
+    #[arg(long, value_name = "FILE", requires = "block", value_parser = Named::read)]
+    code: Option<Named>,
     /// Check it as `node --unconfined` would run it
     #[arg(long)]
     unconfined: bool,
@@ -55,8 +54,6 @@ pub struct Args {
     output: Output,
     #[command(flatten)]
     worker: worker::Args,
-    #[arg(long, hide = true)]
-    as_child: bool,
 }
 
 #[derive(Serialize)]
@@ -76,18 +73,12 @@ pub fn run<E: Executor>(
     args.settings.configure::<E>()?;
     let terms = Terms::new::<E>(placement, args.unconfined, Vec::new(), &[])?;
     check_cpu_clocks()?;
-    if args.as_child {
-        set_parent_process_death_signal(Some(Signal::KILL))?;
-    } else if let Placement::Worker = placement {
-        return check_in_a_child(args.output);
-    }
-    let Args { salt, units, shard, slot, parent_result, code, output, as_child, .. } = args;
+    let Args { data, salt, units, shard, slot, parent_result, code, output, .. } = args;
     let parent = parent_result.map(|result| Parent { slot: 0, digest: Digest::default(), result });
-    let code = code.as_deref().map(name_code).transpose()?;
-    let block = salt.zip(units).map(|(salt, units)| Manifest {
-        parent,
-        code,
-        ..Block { shard, slot, units, salt, result: Digest::default() }.into()
+    let block = units.map(|units| {
+        let (salt, result) = (salt.unwrap_or_default(), Digest::default());
+        let block = Manifest { parent, ..Block { shard, slot, units, salt, result }.into() };
+        Named::enclose(block, data.as_ref(), code.as_ref())
     });
     let checker = terms.once(WARNINGS);
     let worker = move || terms.impose(worker::command(WARNINGS));
@@ -96,20 +87,7 @@ pub fn run<E: Executor>(
     let checks = check_contract(executor, workers, preparer, block)?;
     let passed = checks.iter().all(|check| check.passed);
     output.print(&Findings { passed, checks })?;
-    Ok(if as_child {
-        ExitCode::from(if passed { PASSED } else { FAILED })
-    } else {
-        exit::answer(passed)
-    })
-}
-
-/// The checks call the data source directly, so its exit or crash would be theirs.
-fn check_in_a_child(output: Output) -> anyhow::Result<ExitCode> {
-    let status = worker::this_program().arg("--as-child").status()?;
-    if ![PASSED, FAILED].map(|code| Some(code.into())).contains(&status.code()) {
-        output.print(&Findings { passed: false, checks: vec![Checked::ended_with(status)] })?;
-    }
-    Ok(exit::answer(status.code() == Some(PASSED.into())))
+    Ok(exit::answer(passed))
 }
 
 impl fmt::Display for Findings {

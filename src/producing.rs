@@ -5,9 +5,9 @@ use crate::{
     keyring::KeyFiles,
     worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use lattice_execution::{
-    Clock, Executor, Input, LocalError, RunState, Speed, answer_once, ask_once,
+    Clock, Enclosed, Executor, Input, LocalError, RunState, Sealed, Speed, answer_once, ask_once,
 };
 use lattice_protocol::{Content, Digest, Manifest, Secret};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 pub struct Draft {
     pub block: Manifest,
+    #[serde(skip)]
+    pub enclosed: Enclosed,
     /// The time that its units are to take.
     pub work: Option<Duration>,
     /// For how long its result is to be sought.
@@ -45,8 +47,11 @@ pub struct Draft {
 impl Args {
     /// `None` in the command's own process.
     pub fn serve<E: Executor>(&self, executor: impl Fn() -> E) -> Option<anyhow::Result<ExitCode>> {
-        let complete =
-            |draft: Draft| Ok(draft.complete(executor()).map_err(|error| format!("{error:.1000}")));
+        let complete = |draft, enclosed| {
+            Ok(Draft { enclosed, ..draft }
+                .complete(executor())
+                .map_err(|error| format!("{error:.1000}")))
+        };
         self.worker.serve(&executor, |confinement| answer_once::<E, _, _>(confinement, complete))
     }
 
@@ -69,7 +74,7 @@ impl Args {
         }
         let (private, secrets) = (KeyFiles::beside(key).real_paths(), std::slice::from_ref(secret));
         let terms = Terms::new::<E>(Placement::Worker, false, private, secrets)?;
-        let answer: Result<_, String> = ask_once(terms.once(WARNINGS), &draft)
+        let answer: Result<_, String> = ask_once(terms.once(WARNINGS), &draft, &draft.enclosed)
             .map_err(|cause| anyhow!("{}. Or give --result, or --unconfined", failed(cause)))?;
         answer.map_err(anyhow::Error::msg)
     }
@@ -77,8 +82,9 @@ impl Args {
 
 impl Draft {
     fn complete<E: Executor>(self, mut executor: E) -> anyhow::Result<Manifest> {
-        let (mut block, input) =
-            (self.block, Input::prepared_here::<E>(self.block).map_err(failed)?);
+        let (mut block, [data, code]) =
+            (self.block, self.enclosed.each_ref().map(Option::as_deref));
+        let input = Input::prepared_here::<E>(block, data, code).map_err(failed)?;
         if let Some(work) = self.work {
             block.units = speed(&mut executor, &input)?.units(work);
         }
@@ -89,10 +95,31 @@ impl Draft {
     }
 }
 
-/// How a block's statement names the code in this file.
-pub fn name_code(file: &Path) -> anyhow::Result<Content> {
-    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Content::of(&bytes).with_context(|| format!("{} is empty, or has over 4 GiB", file.display()))
+/// A file's bytes, and how a block's statement names them.
+#[derive(Clone)]
+pub struct Named {
+    pub content: Content,
+    pub bytes: Sealed,
+}
+
+impl Named {
+    pub fn read(file: &str) -> Result<Self, String> {
+        let read = std::fs::read(file).and_then(|bytes| Sealed::copy_of(&bytes));
+        let bytes = read.map_err(|error| format!("cannot read {file}: {error}"))?;
+        let content = Content::of(&bytes).ok_or(format!("{file} is empty, or has over 4 GiB"))?;
+        Ok(Self { content, bytes })
+    }
+
+    /// Makes `block` name these, and gives their bytes with it.
+    pub fn enclose(
+        block: Manifest,
+        data: Option<&Self>,
+        code: Option<&Self>,
+    ) -> (Manifest, Enclosed) {
+        let enclosed = [data, code].map(|it| it.map(|it| it.bytes.clone()));
+        let [data, code] = [data, code].map(|it| it.map(|it| it.content));
+        (Manifest { data, code, ..block }, enclosed)
+    }
 }
 
 struct Trial<'a, E: Executor> {

@@ -1,7 +1,7 @@
 use crate::{
     evidence, exit, genesis, key_files,
     output::{Output, describe},
-    producing::{self, Draft, name_code},
+    producing::{self, Draft, Named},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
@@ -11,8 +11,8 @@ use lattice_api::{
 };
 use lattice_execution::Executor;
 use lattice_protocol::{
-    Block, Change, Committee, Content, Decision, Digest, HexBytes, Manifest, Parent, Reason,
-    Secret, Signed, Succession,
+    Block, Change, Committee, Decision, Digest, HexBytes, Manifest, Parent, Reason, Secret, Signed,
+    Succession,
 };
 use lattice_wording::{parse_period, tell};
 use serde::Serialize;
@@ -56,9 +56,12 @@ pub struct Args {
     /// In a shard that has a head, the block that it follows: SLOT:DIGEST:RESULT, or only a RESULT for slot 0
     #[arg(long)]
     parent: Option<Parent>,
-    /// A copy of the code that the block names. Validators must be able to find it
-    #[arg(long, value_name = "FILE", value_parser = |file: &str| name_code(file.as_ref()).map_err(|it| format!("{it:#}")))]
-    code: Option<Content>,
+    /// The block's data, which is sent with it
+    #[arg(long, value_name = "FILE", value_parser = Named::read)]
+    data: Option<Named>,
+    /// The code that the block names, which is sent with it
+    #[arg(long, value_name = "FILE", value_parser = Named::read)]
+    code: Option<Named>,
     /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
@@ -286,11 +289,16 @@ impl Args {
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
         let block = Manifest {
             parent: self.parent,
-            code: self.code,
             ..Block { shard, slot, units: self.units, salt, result }.into()
         };
+        let (block, enclosed) = Named::enclose(block, self.data.as_ref(), self.code.as_ref());
         let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
-        Draft { block, work: self.work, result_within: self.result.is_none().then_some(limit) }
+        Draft {
+            block,
+            enclosed,
+            work: self.work,
+            result_within: self.result.is_none().then_some(limit),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use crate::{
     config, probe,
     worker::{self, Placement, Terms},
 };
-use lattice_execution::{Executor, Isolated, Lanes, Settings, Worker};
+use lattice_execution::{Executor, Isolated, Lanes, Settings};
 use lattice_process::{Level, LogFormat};
 use lattice_protocol::LaneCount;
 use lattice_testnet::machine::OwnExecutor;
@@ -69,9 +69,8 @@ impl<E: Executor, F: Fn() -> E> OwnExecutor for Own<F> {
             .map_err(io::Error::other)
     }
 
-    fn equip(&self, lanes: Lanes) -> io::Result<Box<dyn Worker>> {
+    fn equip(&self, lanes: Lanes) -> io::Result<Lanes> {
         let command = worker::lanes_commands(LOGS, &self.terms)?;
-        let source = worker::open_source::<E>(Placement::Worker, LOGS).map_err(io::Error::other)?;
-        source.feed(worker::equip::<E>(lanes, Placement::Worker, command, &self.data)?)
+        worker::equip::<E>(lanes, Placement::Worker, command, &self.data)
     }
 }

@@ -94,7 +94,7 @@ impl Terms {
     fn try_out(&self, logs: Logs) -> anyhow::Result<()> {
         let mut command = self.once(logs);
         command.stdout(Stdio::null());
-        let Err(error) = ask_once::<bool>(command, &true) else { return Ok(()) };
+        let Err(error) = ask_once::<bool>(command, &true, &[None, None]) else { return Ok(()) };
         match error.downcast_ref().map(|death: &Death| death.cause) {
             Some(Cause::Unconfinable) => bail!("{error}. {WAY_OUT}"),
             Some(Cause::Trespass) => bail!(

@@ -1,10 +1,10 @@
-//! The `lattice` command with an executor that a block can break, and such a data source.
+//! The `lattice` command with an executor that a block can break.
 //!
 //! A file `faults/fault` in a node's folder names a further method and the way in which that fails.
-//! Methods that serve a block do so for each salt that begins with two fives. Others do so once for each
+//! Methods that serve a block do so for each salt or code that begins with two fives. Others do so once for each
 //! byte in the pipe `faults/turns`, since a confined worker can write nothing.
 
-use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState, ValidatorId};
+use lattice::{Block, Digest, Executor, LocalError, Parts, RunState};
 use lattice_execution::{Chain, Workload};
 use rustix::fs::{Mode, OFlags};
 use std::{
@@ -13,14 +13,11 @@ use std::{
     io::Read,
     path::PathBuf,
     process::{self, ExitCode},
-    sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
 };
 
 const CURSED: u8 = 0x55;
-/// Fetches of such salts take two seconds, so that they are under way when another ends their process.
-const DISTANT: u8 = 0x66;
 
 fn takes_a_turn() -> bool {
     let turns = rustix::fs::open("faults/turns", OFlags::NONBLOCK, Mode::empty());
@@ -72,9 +69,15 @@ impl Drop for Run {
 impl<const EVEN: bool> Executor for Faulty<EVEN> {
     type Run = Run;
     const EVEN_UNITS: bool = EVEN;
+    const TAKES: Parts = Parts::DATA.and(Parts::CODE);
 
     fn readable() -> Vec<PathBuf> {
         vec!["faults".into()]
+    }
+
+    fn prepare(code: &[u8]) -> Result<Option<Vec<u8>>, LocalError> {
+        enter("prepare", Some(&str::from_utf8(code)?.parse()?))?;
+        Ok(Some(code.into()))
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
@@ -119,37 +122,6 @@ impl<const EVEN: bool> Executor for Faulty<EVEN> {
     fn test_block(&mut self) -> Option<Block> {
         _ = enter("test_block", None);
         None
-    }
-
-    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
-        enter("data_source", None)?;
-        Ok(Some(Touchy::default()))
-    }
-}
-
-/// Its first fetch of a salt of all fours panics.
-#[derive(Default)]
-struct Touchy {
-    has_panicked: AtomicBool,
-}
-
-impl DataSource for Touchy {
-    async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
-        if block.salt.0 == [0x44; 32] {
-            assert!(self.has_panicked.swap(true, Ordering::Relaxed), "a malformed header");
-        }
-        if block.salt.0[0] == DISTANT {
-            tokio::time::sleep(Duration::from_secs(2)).await;
-        }
-        enter("fetch", Some(&block.salt))
-    }
-
-    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
-        enter("release", Some(salt))
-    }
-
-    fn held(&self) -> Result<Vec<Digest>, LocalError> {
-        enter("held", None).map(|()| Vec::new())
     }
 }
 

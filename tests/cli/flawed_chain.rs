@@ -1,6 +1,6 @@
 //! The `lattice` command with an executor that has the flaw which `FLAW` names, for `own_executors.rs`.
 
-use lattice::{Block, DataSource, Digest, Executor, LocalError, ValidatorId};
+use lattice::{Block, Digest, Executor, Input, LocalError, Parts};
 use lattice_execution::{Chain, Workload, thread_cpu_time};
 use std::{
     env, fs,
@@ -16,7 +16,7 @@ static FLAW: LazyLock<String> = LazyLock::new(|| env::var("FLAW").unwrap_or_defa
 const BLOCKS: &str = "blocks";
 const STEPS_IN_A_UNIT: u64 = 5000;
 
-/// The built-in workload. A block's data is an empty file.
+/// The built-in workload. A block's data is an empty file that the chain brings, unless Lattice does.
 #[derive(Default)]
 struct Flawed {
     shared: Chain,
@@ -51,6 +51,7 @@ impl Drop for Run {
 impl Executor for Flawed {
     type Run = Run;
     const EVEN_UNITS: bool = true;
+    const TAKES: Parts = Parts::DATA.and(Parts::CODE);
 
     fn readable() -> Vec<PathBuf> {
         match FLAW.as_str() {
@@ -60,10 +61,18 @@ impl Executor for Flawed {
         }
     }
 
-    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
-        if block.shard != u16::MAX && !is_release() {
+    fn begin_with(&mut self, input: &Input) -> Result<Self::Run, LocalError> {
+        let block = input.block();
+        if let Some(data) = input.data() {
+            let code = input.code().map(|it| &it.prepared[..]);
+            assert_eq!((&data[..], code), (&b"data"[..], Some(&b"code"[..])));
+        } else if block.shard != u16::MAX && !is_release() {
             fs::read(file_of(&block.salt))?;
         }
+        self.begin(&block)
+    }
+
+    fn begin(&mut self, block: &Block) -> Result<Self::Run, LocalError> {
         if *FLAW == "long-begin" {
             compute(Duration::from_millis(220));
         }
@@ -122,40 +131,6 @@ impl Executor for Flawed {
 
     fn test_block(&mut self) -> Option<Block> {
         Some(Block { units: 1001, ..Workload.test_block()? }).filter(|_| *FLAW == "stale-claim")
-    }
-
-    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
-        fs::create_dir_all(BLOCKS)?;
-        if *FLAW == "settings" {
-            Err("no such peer".into())
-        } else {
-            Ok((!is_release()).then_some(Files))
-        }
-    }
-}
-
-struct Files;
-
-impl DataSource for Files {
-    async fn fetch(&self, block: &Block, _: &[ValidatorId]) -> Result<(), LocalError> {
-        match FLAW.as_str() {
-            "empty-fetch" => return Ok(()),
-            "blocking-fetch" => thread::sleep(Duration::MAX),
-            _ => {}
-        }
-        if block.salt != Digest::default() || *FLAW == "failing-fetch" {
-            return Err("not found".into());
-        }
-        Ok(fs::write(file_of(&block.salt), "")?)
-    }
-
-    fn release(&self, salt: &Digest) -> Result<(), LocalError> {
-        if *FLAW == "leak" { Ok(()) } else { Ok(fs::remove_file(file_of(salt))?) }
-    }
-
-    fn held(&self) -> Result<Vec<Digest>, LocalError> {
-        let files = fs::read_dir(BLOCKS)?.flatten();
-        Ok(files.filter_map(|file| file.file_name().to_str()?.parse().ok()).collect())
     }
 }
 

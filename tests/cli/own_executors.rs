@@ -1,15 +1,14 @@
-//! `lattice check-executor`, on sound executors and on one with each flaw, and a flawed data
-//! source on real nodes.
+//! `lattice check-executor`, on sound executors and on one with each flaw.
 
 mod changed_probe;
 mod confined;
 mod every_fault;
 mod releases;
 
-use crate::{Folder, LATTICE, walkthrough::follow_the_manual_with};
+use crate::{Folder, LATTICE};
 use serde_json::Value;
 use std::{
-    os::unix::fs::symlink,
+    fs,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -21,6 +20,8 @@ fn program(example: &str) -> PathBuf {
 /// The checks that failed.
 fn failures(example: &str, flaw: &str) -> Vec<Value> {
     let folder = Folder::new();
+    fs::create_dir(folder.path("blocks")).unwrap();
+    folder.write(&format!("blocks/{:064}", 0), "");
     let mut command = Command::new(program(example));
     let units = if flaw == "late-dear-unit" { "--units=5000" } else { "--units=1000" };
     command.args(["check-executor", "--json", units, "--salt", &"0".repeat(64)]);
@@ -118,7 +119,7 @@ fn calls_that_are_long_or_never_return_are_named() {
 #[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
 fn what_a_confined_worker_may_not_do_is_named() {
     assert_found(&[
-        ("unnamed-folder", &[("fetch", "it tried to read blocks/0000")]),
+        ("unnamed-folder", &[("calls", "it tried to read blocks/0000")]),
         ("writes-when-cut", &[("calls", "it tried to write note")]),
     ]);
 }
@@ -142,27 +143,12 @@ fn a_bad_probe_is_named() {
 
 #[test]
 #[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
-fn a_bad_data_source_is_named() {
-    assert_found(&[
-        ("settings", &[("fetch", "no such peer")]),
-        ("failing-fetch", &[("fetch", "not found")]),
-        ("empty-fetch", &[("fetch", "`begin` then failed")]),
-        ("blocking-fetch", &[("fetch", "`fetch` slept for over")]),
-        ("leak", &[("release", "still lists")]),
-    ]);
-}
-
-#[test]
-#[ignore = "needs the examples built, as .ci/checks/own-chain has them"]
-fn a_data_source_that_panics_ends_no_node() {
-    let (bin, folder) = (Folder::new(), Folder::new());
-    symlink(program("faulty_chain"), bin.path("lattice")).unwrap();
-    let steps = r#"
-        lattice submit --key producer/shard0.key --slot 44 --salt $(printf %064d 0 | tr 0 4)
-        echo "$(jobs -pr | wc -l) nodes run"
-    "#;
-    let printed = follow_the_manual_with(bin.0.path(), &folder, steps);
-    assert!(printed.contains("slot 44: accept") && printed.contains("4 nodes run"), "{printed}");
-    let logs = ["alice", "bob", "carol"].map(|name| folder.read(&format!("{name}/log")));
-    assert!(logs.concat().contains("the data source panicked: a malformed header"), "{logs:?}");
+fn every_run_of_a_check_is_handed_the_blocks_data_and_code() {
+    let folder = Folder::new();
+    ["data", "code"].into_iter().for_each(|name| folder.write(name, name));
+    let check = |data| {
+        let words = format!("check-executor --units 1000 --data {data} --code code");
+        folder.command_of(program("flawed_chain"), &words).output().unwrap().status.code()
+    };
+    assert_eq!([check("data"), check("code")], [Some(0), Some(1)]);
 }

@@ -1,6 +1,6 @@
 //! What an executor is told about a block, and which of that it understands.
 
-use crate::{Executor, LocalError, Sealed, preparing};
+use crate::{Enclosed, Executor, LocalError, Sealed};
 use lattice_protocol::{Block, Content, Digest, Manifest};
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +12,9 @@ impl Parts {
     pub const NONE: Self = Self(0);
     /// The executor starts from [`Input::parent_result`], and finds a block invalid that does not.
     pub const PARENT: Self = Self(1);
-    /// The executor has [`Executor::find_code`] and [`Executor::prepare`], and runs [`Input::code`].
+    /// The executor has [`Executor::prepare`], and runs [`Input::code`].
     pub const CODE: Self = Self(2);
-    /// The executor works on the bytes that the block names as its data.
+    /// The executor works on [`Input::data`].
     pub const DATA: Self = Self(4);
 
     #[must_use]
@@ -49,8 +49,9 @@ pub struct Untaken(&'static str);
 #[derive(Clone, Debug)]
 pub struct Input {
     pub(crate) manifest: Manifest,
+    data: Option<Sealed>,
     /// `None` beside a code part means that the code is invalid. No executor is shown such an input.
-    pub(crate) prepared: Option<Sealed>,
+    prepared: Option<Sealed>,
 }
 
 /// The code that a block names.
@@ -63,14 +64,30 @@ pub struct Code<'a> {
 }
 
 impl Input {
-    /// Prepares any code in this process, without a limit. It is for a producer and for tests.
-    pub fn prepared_here<E: Executor>(manifest: Manifest) -> Result<Self, LocalError> {
+    /// From the bytes that `manifest` names. It prepares any code in this process, without a limit, so it
+    /// is for a producer and for tests.
+    pub fn prepared_here<E: Executor>(
+        manifest: Manifest,
+        data: Option<&[u8]>,
+        code: Option<&[u8]>,
+    ) -> Result<Self, LocalError> {
         E::TAKES.check(&manifest)?;
+        if [data, code].map(|it| it.and_then(Content::of)) != [manifest.data, manifest.code] {
+            return Err("the block names other data or code than was given".into());
+        }
         let prepare = |code| -> Result<Sealed, LocalError> {
-            let bytes = preparing::find::<E>(manifest.shard, &code)?;
-            Ok(Sealed::copy_of(&E::prepare(&bytes)?.ok_or("the block's code is invalid")?)?)
+            Ok(Sealed::copy_of(&E::prepare(code)?.ok_or("the block's code is invalid")?)?)
         };
-        Ok(Self { manifest, prepared: manifest.code.map(prepare).transpose()? })
+        let data = data.map(Sealed::copy_of).transpose()?;
+        Ok(Self { manifest, data, prepared: code.map(prepare).transpose()? })
+    }
+
+    pub(crate) fn of(manifest: Manifest, [data, prepared]: Enclosed) -> Self {
+        Self { manifest, data, prepared }
+    }
+
+    pub(crate) fn enclosed(&self) -> Enclosed {
+        [self.data.clone(), self.prepared.clone()]
     }
 
     pub fn block(&self) -> Block {
@@ -82,6 +99,11 @@ impl Input {
         self.manifest.parent.map(|parent| parent.result)
     }
 
+    /// The bytes that the block names, checked against their root. A run may keep a clone, which copies nothing.
+    pub fn data(&self) -> Option<&Sealed> {
+        self.data.as_ref()
+    }
+
     pub fn code(&self) -> Option<Code<'_>> {
         Some(Code { content: self.manifest.code?, prepared: self.prepared.as_ref()? })
     }
@@ -89,7 +111,7 @@ impl Input {
     /// The same with other units, for whoever sizes a block.
     #[must_use]
     pub fn with_units(&self, units: u64) -> Self {
-        Self { manifest: Manifest { units, ..self.manifest }, prepared: self.prepared.clone() }
+        Self { manifest: Manifest { units, ..self.manifest }, ..self.clone() }
     }
 
     pub(crate) fn has_invalid_code(&self) -> bool {
@@ -99,6 +121,6 @@ impl Input {
 
 impl From<Block> for Input {
     fn from(block: Block) -> Self {
-        Self { manifest: block.into(), prepared: None }
+        Self { manifest: block.into(), data: None, prepared: None }
     }
 }

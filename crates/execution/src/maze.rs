@@ -94,7 +94,7 @@ impl Walk {
 impl Executor for Maze {
     type Run = Walk;
     /// It has no state, so any parent will do.
-    const TAKES: Parts = Parts::PARENT;
+    const TAKES: Parts = Parts::PARENT.and(Parts::DATA);
 
     fn begin(&mut self, block: &Block) -> Result<Walk, LocalError> {
         Ok(Walk::new(&block.salt))

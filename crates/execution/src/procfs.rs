@@ -34,11 +34,6 @@ pub fn runnable_threads(pid: u32) -> io::Result<usize> {
     Ok(threads(pid)?.filter(|&thread| has_state(pid, thread, "R")).count())
 }
 
-/// As on a socket, a lock or a timer. A wait for the disk is another state, and so is a stop.
-pub fn is_asleep(pid: u32, thread: i32) -> bool {
-    has_state(pid, thread, "S")
-}
-
 /// The writable memory, which `RLIMIT_DATA` bounds: field 6 of proc_pid_statm(5).
 pub fn data_bytes(pid: u32) -> Option<u64> {
     let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;

@@ -13,6 +13,9 @@ use std::{
 const SEALS: SealFlags =
     SealFlags::WRITE.union(SealFlags::GROW).union(SealFlags::SHRINK).union(SealFlags::SEAL);
 
+/// What goes to another process beside a message: a block's data, and its code.
+pub type Enclosed = [Option<Sealed>; 2];
+
 /// A file in memory that the kernel lets no one change. Clones share it.
 #[derive(Clone)]
 pub struct Sealed(Arc<(File, Mmap)>);
@@ -28,6 +31,14 @@ impl Sealed {
     /// not read from it.
     pub fn file(&self) -> &File {
         &self.0.0
+    }
+
+    pub(crate) fn files(enclosed: &Enclosed) -> [Option<&File>; 2] {
+        enclosed.each_ref().map(|it| it.as_ref().map(Self::file))
+    }
+
+    pub(crate) fn of_files([first, second]: [Option<File>; 2]) -> io::Result<Enclosed> {
+        Ok([first.map(Self::seal).transpose()?, second.map(Self::seal).transpose()?])
     }
 
     /// A file that can be filled and then sealed.

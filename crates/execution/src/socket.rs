@@ -13,18 +13,17 @@ use std::{
     fs::File,
     io::{self, IoSlice, IoSliceMut, Read, Write},
     mem::MaybeUninit,
-    os::{
-        fd::{AsFd, OwnedFd},
-        unix::net::UnixDatagram,
-    },
+    os::fd::{AsFd, OwnedFd},
     time::Duration,
 };
 
-/// It has room for the numbers of all validators.
 const LONGEST_PACKET: usize = 8192;
 /// At four bytes each, they fit a packet.
 const LONGEST_TEXT_CHARS: usize = 1000;
-const ONE_FILES_SPACE: usize = rustix::cmsg_space!(ScmRights(1));
+const FILES_SPACE: usize = rustix::cmsg_space!(ScmRights(2));
+
+/// A packet has places for two.
+pub type Files<F> = [Option<F>; 2];
 
 pub fn clipped(text: impl Display) -> String {
     text.to_string().chars().take(LONGEST_TEXT_CHARS).collect()
@@ -65,29 +64,37 @@ impl PacketSocket {
         decode(&packet[..length])
     }
 
-    /// Only the node can send one.
-    pub fn send_with_file(&self, message: &impl Serialize, file: Option<&File>) -> io::Result<()> {
-        let Some(file) = file else { return self.send(message) };
-        let (files, mut space) = ([file.as_fd()], [MaybeUninit::uninit(); ONE_FILES_SPACE]);
+    /// For [`Self::receive_with_files`]. Only the node can send any.
+    pub fn send_with_files(&self, message: &impl Serialize, files: Files<&File>) -> io::Result<()> {
+        let packet = encode(&(message, files.map(|file| file.is_some())))?;
+        let files = Vec::from_iter(files.into_iter().flatten().map(File::as_fd));
+        let mut space = [MaybeUninit::uninit(); FILES_SPACE];
         let mut extras = SendAncillaryBuffer::new(&mut space);
-        extras.push(SendAncillaryMessage::ScmRights(&files));
-        let packet = encode(message)?;
+        if !files.is_empty() {
+            extras.push(SendAncillaryMessage::ScmRights(&files));
+        }
         let send = || sendmsg(&self.0, &[IoSlice::new(&packet)], &mut extras, SendFlags::NOSIGNAL);
         Ok(rustix::io::retry_on_intr(send).map(drop)?)
     }
 
-    /// A process with too many open files gets the message without its file.
-    pub fn receive_with_file<T: DeserializeOwned>(&self) -> io::Result<(T, Option<File>)> {
-        let (mut packet, mut space) =
-            ([0; LONGEST_PACKET], [MaybeUninit::uninit(); ONE_FILES_SPACE]);
+    /// A process with too many open files gets the message, and an error in place of its files.
+    pub fn receive_with_files<T: DeserializeOwned>(
+        &self,
+    ) -> io::Result<(T, io::Result<Files<File>>)> {
+        let (mut packet, mut space) = ([0; LONGEST_PACKET], [MaybeUninit::uninit(); FILES_SPACE]);
         let (mut extras, flags) = (RecvAncillaryBuffer::new(&mut space), RecvFlags::CMSG_CLOEXEC);
         let length =
             recvmsg(&self.0, &mut [IoSliceMut::new(&mut packet)], &mut extras, flags)?.bytes;
-        let file = extras.drain().find_map(|extra| match extra {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+        let came = extras.drain().find_map(|extra| match extra {
+            RecvAncillaryMessage::ScmRights(files) => Some(Vec::from_iter(files)),
             _ => None,
         });
-        Ok((decode(&packet[..length])?, file.map(File::from)))
+        let (message, sent): (T, [bool; 2]) = decode(&packet[..length])?;
+        let mut came = came.into_iter().flatten().map(File::from);
+        let files = sent.map(|is_sent| is_sent.then(|| came.next()).flatten());
+        let lack = || io::Error::other("a block's bytes did not reach it: too many open files");
+        let is_whole = files.each_ref().map(Option::is_some) == sent;
+        Ok((message, is_whole.then_some(files).ok_or_else(lack)))
     }
 
     /// Whether a packet comes, or the other end goes, within this time.
@@ -104,27 +111,5 @@ impl PacketSocket {
         let time = Timespec::try_from(time).ok();
         let look = || poll(&mut [PollFd::new(&self.0, events)], time.as_ref());
         rustix::io::retry_on_intr(look).is_ok_and(|ready| ready > 0)
-    }
-
-    /// Call it inside a runtime.
-    pub fn into_async(self) -> io::Result<AsyncPacketSocket> {
-        let socket = UnixDatagram::from(OwnedFd::from(self.0));
-        socket.set_nonblocking(true)?;
-        socket.try_into().map(AsyncPacketSocket)
-    }
-}
-
-pub struct AsyncPacketSocket(tokio::net::UnixDatagram);
-
-impl AsyncPacketSocket {
-    pub async fn send(&self, message: &impl Serialize) -> io::Result<()> {
-        self.0.send(&encode(message)?).await.map(drop)
-    }
-
-    /// Cancelling it loses no packet.
-    pub async fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
-        let mut packet = [0; LONGEST_PACKET];
-        let length = self.0.recv(&mut packet).await?;
-        decode(&packet[..length])
     }
 }

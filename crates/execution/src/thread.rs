@@ -1,8 +1,8 @@
 //! The lanes' threads.
 
 use crate::{
-    CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Output, Place, ProbeCheck, Runner,
-    Stopwatch, Untimed, Workshop, check_cpu_clocks, timetable::Timetable,
+    CpuShare, Executor, Isolated, Lane, LaneFigures, LaneStats, Larder, Output, Place, ProbeCheck,
+    Runner, Stopwatch, Supply, Untimed, Workshop, check_cpu_clocks, timetable::Timetable,
 };
 use lattice_ledger::Ledger;
 use lattice_planner::{Agenda, Planner};
@@ -14,7 +14,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use tokio::sync::mpsc::{Sender, WeakSender};
+use tokio::sync::mpsc::Sender;
 
 /// Votes go before execution when cores are short. The lane's readings do not suffer from that.
 pub(crate) const NICENESS: i32 = 5;
@@ -23,6 +23,9 @@ pub(crate) const NICENESS: i32 = 5;
 pub trait Worker: Send {
     /// Called on the core thread with each new notarized ledger, and the plan for it.
     fn observe(&mut self, ledger: &Ledger, planner: &Planner);
+
+    /// Called once, before any ledger, with what gets the bytes that blocks name.
+    fn draw_on(&mut self, _supply: Arc<dyn Supply>) {}
 
     /// Its validator has lost its seat, so no further ledger may come.
     fn leave(&mut self) {}
@@ -117,9 +120,9 @@ fn start<S: Runner, B: FnOnce() -> S + Send + 'static>(
         count: lanes,
         latest: None,
         workshop: None,
+        larder: None,
         place: places[0].clone(),
         mailbox: Lease(mailbox.clone()),
-        outputs: outputs.downgrade(),
         stats: stats.clone(),
     };
     for place in places {
@@ -175,12 +178,15 @@ struct Mailbox {
 struct Post {
     /// A copy for each lane, with the time at which it was posted.
     agendas: Vec<Option<(Agenda, Instant)>>,
+    /// For each lane, whether bytes have come since it last looked.
+    has_bytes: Vec<bool>,
     closed: bool,
 }
 
 impl Mailbox {
     fn new(lanes: LaneCount) -> Self {
-        let post = Post { agendas: vec![None; lanes.get()], closed: false };
+        let (agendas, has_bytes) = (vec![None; lanes.get()], vec![false; lanes.get()]);
+        let post = Post { agendas, has_bytes, closed: false };
         Self { post: Mutex::new(post), changed: Condvar::new() }
     }
 
@@ -200,10 +206,13 @@ impl Mailbox {
         wait: bool,
         longest: Option<Duration>,
     ) -> Option<Option<(Agenda, Instant)>> {
-        let empty = |post: &mut Post| wait && post.agendas[lane].is_none() && !post.closed;
+        let empty = |post: &mut Post| {
+            wait && post.agendas[lane].is_none() && !post.has_bytes[lane] && !post.closed
+        };
         let post =
             self.changed.wait_timeout_while(self.lock(), longest.unwrap_or(Duration::MAX), empty);
         let (mut post, _) = post.expect("nothing panics under this lock");
+        post.has_bytes[lane] = false;
         (!post.closed).then(|| post.agendas[lane].take())
     }
 }
@@ -219,15 +228,14 @@ impl Drop for Lease {
 
 /// A validator's running lanes. They end when it is dropped.
 pub struct Lanes {
-    pub(crate) me: ValidatorId,
+    me: ValidatorId,
     count: LaneCount,
     latest: Option<Agenda>,
     workshop: Option<Workshop>,
-    pub(crate) place: Place,
+    larder: Option<Larder>,
+    place: Place,
     mailbox: Lease,
-    /// Weak, since the channel must close with the lanes.
-    pub(crate) outputs: WeakSender<Output>,
-    pub(crate) stats: Arc<LaneStats>,
+    stats: Arc<LaneStats>,
 }
 
 impl Lanes {
@@ -245,11 +253,7 @@ impl Lanes {
         Self { workshop: Some(workshop), ..self }
     }
 
-    pub(crate) fn foresee(&self, ledger: &Ledger) {
-        self.workshop.iter().for_each(|workshop| workshop.foresee(ledger, self.me));
-    }
-
-    pub(crate) fn post(&mut self, agenda: Agenda) {
+    fn post(&mut self, agenda: Agenda) {
         let agenda = Some(agenda);
         if agenda != self.latest {
             let posted = agenda.clone().zip(Some(Instant::now()));
@@ -261,8 +265,24 @@ impl Lanes {
 
 impl Worker for Lanes {
     fn observe(&mut self, ledger: &Ledger, planner: &Planner) {
-        self.post(planner.agenda(ledger, self.me));
-        self.foresee(ledger);
+        let mut agenda = planner.agenda(ledger, self.me);
+        let Some(larder) = self.larder.clone() else { return self.post(agenda) };
+        larder.follow(ledger, &mut agenda, self.workshop.as_ref());
+        self.post(agenda);
+        self.workshop.iter().for_each(|workshop| workshop.foresee(ledger, self.me, &larder));
+    }
+
+    fn draw_on(&mut self, supply: Arc<dyn Supply>) {
+        let mailbox = self.mailbox.0.clone();
+        let wake = move || mailbox.change(|post| post.has_bytes.fill(true));
+        let larder = Larder::new(self.me, supply, wake);
+        self.place.stock(larder.clone());
+        self.stats.include_larder(larder.clone());
+        self.larder = Some(larder);
+    }
+
+    fn leave(&mut self) {
+        self.larder.iter().for_each(Larder::leave);
     }
 
     fn lanes(&self) -> LaneCount {

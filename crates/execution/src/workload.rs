@@ -47,8 +47,8 @@ impl Chain {
 impl Executor for Workload {
     type Run = Chain;
     const EVEN_UNITS: bool = true;
-    /// It has no state, so any parent will do.
-    const TAKES: Parts = Parts::PARENT;
+    /// It has no state, so any parent will do, and any data is only carried.
+    const TAKES: Parts = Parts::PARENT.and(Parts::DATA);
 
     fn begin(&mut self, block: &Block) -> Result<Chain, LocalError> {
         Ok(Chain::new(&block.salt))

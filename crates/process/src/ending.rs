@@ -62,10 +62,6 @@ pub fn exit_on_panic() {
     const UNAVAILABLE: u8 = 3;
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        // A producer's data could otherwise end every node that fetches it. The fetch fails instead.
-        if lattice_execution::is_data_thread() {
-            return tracing::error!(%panic, "the data source panicked");
-        }
         if let Some(cause) = panic.payload_as_str().filter(|it| is_lack_of_threads(it)) {
             exit_soon(UNAVAILABLE);
             tracing::error!(cause, "stopped for lack of a thread: check TasksMax and `ulimit -u`");

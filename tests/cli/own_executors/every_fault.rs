@@ -23,10 +23,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-const ON_A_BLOCK: [&str; 9] =
-    ["begin", "load", "advance", "fuel", "state", "result", "drop", "fetch", "release"];
-const AT_A_START: [&str; 3] = ["constructor", "test_block", "data_source"];
-const FALLIBLE: [&str; 7] = ["begin", "load", "advance", "data_source", "fetch", "release", "held"];
+const ON_A_BLOCK: [&str; 8] =
+    ["begin", "load", "advance", "fuel", "state", "result", "drop", "prepare"];
+const AT_A_START: [&str; 2] = ["constructor", "test_block"];
+const FALLIBLE: [&str; 4] = ["begin", "load", "advance", "prepare"];
 const WAYS: [&str; 8] =
     ["error", "slow-error", "panic", "other-threads-panic", "abort", "sleep", "spin", "memory"];
 const MINUTE: Duration = Duration::from_secs(60);
@@ -40,6 +40,7 @@ struct Network {
     nodes: Vec<Running>,
     /// A pipe keeps its bytes only while it is open.
     turns: Vec<File>,
+    names_code: bool,
 }
 
 impl Drop for Network {
@@ -52,9 +53,10 @@ impl Drop for Network {
 }
 
 impl Network {
-    fn found() -> Self {
+    fn found(names_code: bool) -> Self {
         let host = own_loopback();
-        let network = Self { folder: Folder::new(), host, nodes: Vec::new(), turns: Vec::new() };
+        let network =
+            Self { folder: Folder::new(), host, nodes: Vec::new(), turns: Vec::new(), names_code };
         let must = |home: &str, words: &str| {
             let output = network.command(home, words).output().unwrap();
             assert!(output.status.success(), "{words}: {output:?}");
@@ -119,25 +121,13 @@ impl Network {
         String::from_iter(lists).split_whitespace().map(|id| id.parse().unwrap()).collect()
     }
 
-    /// The block is seen to wait for its data, and gets no verdict.
-    fn assert_parks(&self, shard: u16, slot: u32, kind: u8) {
-        let (salt, node) = (salt(shard, slot, kind), slot % 4);
-        let words =
-            format!("submit --key s{shard}.key --slot {slot} --salt {salt} --units 5000000");
-        let output = self.ask(node, &format!("{words} --timeout 45s"));
-        assert_eq!(output.status.code(), Some(3), "{shard}/{slot}: {output:?}");
-        let account = self.ask(node, &format!("explain {shard}/{slot}"));
-        assert!(
-            String::from_utf8_lossy(&account.stdout).contains("waiting for data"),
-            "{account:?}"
-        );
-    }
-
     /// Whether the block is accepted. It has its verdict within the minute, and that slashes no one.
     fn accepts(&self, shard: u16, slot: u32, kind: u8) -> bool {
         let (salt, began) = (salt(shard, slot, kind), Instant::now());
-        let words =
-            format!("submit --key s{shard}.key --slot {slot} --salt {salt} --units 5000000 --json");
+        self.folder.write(&salt, &salt);
+        let code = if self.names_code { format!("--code {salt}") } else { String::new() };
+        let block = format!("--slot {slot} --salt {salt} --data {salt} {code} --units 5000000");
+        let words = format!("submit --key s{shard}.key {block} --json");
         let output = self.ask(slot % 4, &words);
         assert!(began.elapsed() < MINUTE, "{shard}/{slot} is late");
         let verdict: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
@@ -159,23 +149,17 @@ fn within_a_minute(what: &str, holds: impl Fn() -> bool) {
 }
 
 fn try_out(method: &str, way: &str, seed: u64) {
-    let (mut rng, mut network) = (StdRng::seed_from_u64(seed), Network::found());
+    let (mut rng, mut network) = (StdRng::seed_from_u64(seed), Network::found(method == "prepare"));
     // A worker has minutes to start, so only another lane can make up for one that hangs there.
-    let hangs_a_start = AT_A_START[..2].contains(&method) && ["sleep", "spin"].contains(&way);
-    if method == "held" {
-        network.break_all(method, way);
-    }
+    let hangs_a_start = AT_A_START.contains(&method) && ["sleep", "spin"].contains(&way);
     network.start(rng.random_range(1 + u32::from(hangs_a_start)..=2));
     assert!(network.accepts(0, 0, GOOD));
-    if method != "held" {
-        network.break_all(method, way);
-    }
+    network.break_all(method, way);
     if AT_A_START.contains(&method) {
         let children = network.children().into_iter().filter_map(Pid::from_raw);
         children.for_each(|child| _ = kill_process(child, Signal::KILL));
     }
-    let is_deadly =
-        ON_A_BLOCK.contains(&method) && method != "release" && way != "other-threads-panic";
+    let is_deadly = ON_A_BLOCK.contains(&method) && way != "other-threads-panic";
     thread::scope(|scope| {
         let sound = (1..=5).map(|slot| (0, slot, GOOD));
         for (shard, slot, kind) in sound.chain([(1, 1, CURSED), (1, 2, CURSED), (1, 3, GOOD)]) {
@@ -185,9 +169,6 @@ fn try_out(method: &str, way: &str, seed: u64) {
             scope.spawn(move || {
                 thread::sleep(after);
                 let is_good = kind == GOOD || !is_deadly;
-                if !is_good && method == "fetch" {
-                    return network.assert_parks(shard, slot, kind);
-                }
                 assert_eq!(
                     network.accepts(shard, slot, kind),
                     is_good,
@@ -215,7 +196,7 @@ fn try_out(method: &str, way: &str, seed: u64) {
 #[ignore = "takes minutes, and needs the examples built, as .ci/checks/chain-faults has them"]
 fn no_fault_of_a_chains_code_ends_a_node_or_gives_a_wrong_or_late_verdict() {
     let seed: u64 = env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-    let methods = ON_A_BLOCK.into_iter().chain(AT_A_START).chain(["probe", "held"]);
+    let methods = ON_A_BLOCK.into_iter().chain(AT_A_START).chain(["probe"]);
     let cases = methods.flat_map(|method| WAYS.map(|way| (method, way)));
     let cases = cases.filter(|(method, way)| FALLIBLE.contains(method) || !way.ends_with("error"));
     let picked = env::var("CASES").unwrap_or_default();

@@ -24,8 +24,8 @@ use std::path::PathBuf;
 
 /// It ends each report of a forbidden act.
 pub(crate) const UPGRADE_STEP: &str = "Since 0.7.0 an executor is confined: name what it reads in \
-     `Executor::readable`, and leave all writing, sockets and processes to its data source \
-     (docs/confinement.md)";
+     `Executor::readable`, send a block's data with the block, and write no file, open no socket and \
+     start no process in it (docs/confinement.md)";
 
 /// Whether the process in which an executor runs is confined.
 #[derive(Clone, Debug)]

@@ -43,20 +43,10 @@ impl Spent {
     }
 }
 
-impl Call {
-    fn check(self) -> Check {
-        match self.method {
-            "data_source" | "fetch" => Check::Fetch,
-            "held" | "release" => Check::Release,
-            _ => Check::Calls,
-        }
-    }
-}
-
 impl Calls {
     pub fn new() -> Self {
         let asleep = Duration::ZERO;
-        Self { latest: Mutex::new(Call { method: "data_source", began: None, asleep }) }
+        Self { latest: Mutex::new(Call { method: "begin", began: None, asleep }) }
     }
 
     pub fn make<T>(&self, method: &'static str, call: impl FnOnce() -> T) -> (T, Spent) {
@@ -77,20 +67,13 @@ impl Calls {
         call.asleep += LOOK * u32::from(is_alone_awake);
         let spent = [("computed", Clock::Process.now() - began), ("slept", call.asleep)];
         let (how, _) = spent.into_iter().find(|&(_, time)| time > HANG)?;
-        let remedy = match call.check() {
-            Check::Fetch => {
-                "Wait with `.await`. A node cannot cancel a fetch that blocks its thread."
-            }
-            Check::Release => "Return soon. Nothing else is released meanwhile.",
-            _ => DEADLY,
-        };
         let found = format!("one call of `{}` {how} for over {HANG:?}", call.method);
-        Some(Checked::new(call.check(), breach(found, remedy)))
+        Some(Checked::new(Check::Calls, breach(found, DEADLY)))
     }
 
     pub fn blame_for_panic(&self, text: &str) -> Checked {
         let call = *self.latest();
-        Checked::new(call.check(), breach(format!("`{}` panicked: {text}", call.method), DEADLY))
+        Checked::new(Check::Calls, breach(format!("`{}` panicked: {text}", call.method), DEADLY))
     }
 
     fn latest(&self) -> MutexGuard<'_, Call> {

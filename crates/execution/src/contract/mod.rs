@@ -2,7 +2,6 @@
 //! core, so that a busy host fails no sound executor.
 
 mod calls;
-mod fetching;
 mod lane;
 mod preparation;
 mod probe;
@@ -10,18 +9,17 @@ mod runs;
 mod timing;
 
 use crate::{
-    Confinement, CpuShare, Executor, Isolated, Meter, Preparer, Stopwatch, answer_once, ask_once,
-    panics::caught,
+    Confinement, CpuShare, Enclosed, Executor, Input, Isolated, Meter, Preparer, Stopwatch,
+    answer_once, ask_once, panics::caught,
 };
 use calls::Calls;
-use fetching::Fetching;
 use lattice_protocol::Manifest;
 use runs::{Sample, Subject};
 use serde::{Deserialize, Serialize};
 use std::{
     borrow::Cow,
     io,
-    process::{Command, ExitStatus},
+    process::Command,
     sync::{
         Arc,
         mpsc::{self, RecvTimeoutError},
@@ -34,19 +32,16 @@ use std::{
 const STACK_BYTES: usize = 8 << 20;
 /// After a crash, every shard's blocks wait for the lane's new worker, and they have a minute.
 const LONGEST_START: Duration = Duration::from_secs(30);
-const LONGEST_OPENING: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Check {
     Start,
     Prepare,
-    Fetch,
     Results,
     Calls,
     Timing,
     Probe,
-    Release,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,12 +66,6 @@ fn breach<T>(found: String, remedy: &'static str) -> Result<T, Breach> {
 }
 
 impl Checked {
-    /// The executor has ended the process that made the checks.
-    pub fn ended_with(status: ExitStatus) -> Self {
-        let found = format!("the executor or its source ended the check's process with {status}");
-        Self::deadly(found)
-    }
-
     fn deadly(found: impl ToString) -> Self {
         Self::new(Check::Calls, breach(found.to_string(), lane::DEADLY))
     }
@@ -91,7 +80,7 @@ impl Checked {
     }
 }
 
-/// Runs `block`, whose claimed result it ignores, and the executor's test block. With neither it makes
+/// Runs `block` with its data and code, ignoring its claimed result, and the executor's test block. With neither it makes
 /// one up. Checks that a failure leaves no ground for are left out. If the executor hangs, its thread
 /// is left behind. If lanes have `workers`, the first leads to [`serve`](crate::serve) and the second
 /// to [`serve_checks`], and the executor runs only there.
@@ -99,14 +88,14 @@ pub fn check_contract<E: Executor>(
     executor: impl Fn() -> E,
     workers: Option<(impl Fn() -> Command + Send + 'static, Command)>,
     preparer: Preparer,
-    block: Option<Manifest>,
+    block: Option<(Manifest, Enclosed)>,
 ) -> io::Result<Vec<Checked>> {
     let Some((worker, checker)) = workers else {
         let (lane, executors) =
             (Stopwatch::new(executor(), CpuShare::FULL), [executor(), executor()]);
         return watch(move |calls, tell| {
-            check_all::<E>(lane, &preparer, block, calls, tell, |it| {
-                check_runs(executors, it, calls, tell)
+            check_all::<E>(lane, &preparer, block, tell, |samples, given| {
+                check_runs(executors, (samples, given), calls, tell)
             });
         });
     };
@@ -116,9 +105,9 @@ pub fn check_contract<E: Executor>(
         Err(error) => return Ok(vec![Checked::deadly(error)]),
     };
     let start = Checked::new(Check::Start, check_start(began.elapsed()));
-    let others = watch(move |calls, tell| {
-        check_all::<E>(lane, &preparer, block, calls, tell, |samples| {
-            let checks = ask_once(checker, &samples);
+    let others = watch(move |_, tell| {
+        check_all::<E>(lane, &preparer, block, tell, |samples, given| {
+            let checks = ask_once(checker, &samples, &given);
             checks.unwrap_or_else(|error| vec![Checked::deadly(error)]).into_iter().for_each(tell);
         });
     })?;
@@ -130,9 +119,9 @@ pub fn serve_checks<E: Executor>(
     confinement: &Confinement,
     executor: impl Fn() -> E,
 ) -> io::Result<()> {
-    answer_once::<E, _, _>(confinement, |samples| {
+    answer_once::<E, _, _>(confinement, |samples, given| {
         let executors = [executor(), executor()];
-        watch(move |calls, tell| check_runs(executors, samples, calls, tell))
+        watch(move |calls, tell| check_runs(executors, (samples, given), calls, tell))
     })
 }
 
@@ -140,16 +129,6 @@ fn check_start(time: Duration) -> Outcome {
     let found = format!("a worker took {time:.1?} to start");
     let remedy = "Start within 30 s, as by mapping the chain's state or leaving it to another process. After a crash, all shards wait for that.";
     if time > LONGEST_START { breach(found, remedy) } else { Ok(found) }
-}
-
-fn check_opening(time: Duration) -> Result<(), Breach> {
-    let remedy =
-        "Open within 20 s. After a block has crashed the source, all shards wait for that twice.";
-    if time > LONGEST_OPENING {
-        breach(format!("`data_source` took {time:.1?}"), remedy)
-    } else {
-        Ok(())
-    }
 }
 
 /// Gives what `make_checks` tells, up to a call that hangs or panics.
@@ -182,10 +161,9 @@ fn watch(
 fn check_all<E: Executor>(
     mut lane: impl Meter,
     preparer: &Preparer,
-    block: Option<Manifest>,
-    calls: &Calls,
+    block: Option<(Manifest, Enclosed)>,
     tell: &dyn Fn(Checked),
-    check_runs: impl FnOnce(Vec<Sample>),
+    check_runs: impl FnOnce(Vec<Sample>, Enclosed),
 ) {
     let tell = |check, outcome| tell(Checked::new(check, outcome));
     let block = match block.map(|it| preparation::check::<E>(preparer, it)).transpose() {
@@ -197,35 +175,23 @@ fn check_all<E: Executor>(
         Err(breach) => return tell(Check::Prepare, Err(breach)),
     };
     lane.limit_calls(calls::HANG.as_micros() as u64);
-    let began = Instant::now();
-    let mut fetching = match Fetching::open(E::data_source(), calls) {
-        Ok(fetching) => fetching,
-        Err(breach) => return tell(Check::Fetch, Err(breach)),
-    };
-    if let Err(breach) = check_opening(began.elapsed()) {
-        tell(Check::Start, Err(breach));
-    }
-    let fetched = fetching.as_mut().map(|it| it.check_fetch(&mut lane, block.as_ref()));
-    let has_data = !matches!(fetched, Some(Err(_)));
-    fetched.into_iter().for_each(|outcome| tell(Check::Fetch, outcome));
-    match has_data.then(|| Sample::all(&mut lane, block)) {
-        Some(Ok(samples)) => check_runs(samples),
-        Some(Err(breach)) => tell(Check::Calls, Err(breach)),
-        None => {}
-    }
-    if let Some(outcome) = fetching.and_then(Fetching::check_release) {
-        tell(Check::Release, outcome);
+    let given = block.as_ref().map(Input::enclosed).unwrap_or_default();
+    match Sample::all(&mut lane, block) {
+        Ok(samples) => check_runs(samples, given),
+        Err(breach) => tell(Check::Calls, Err(breach)),
     }
 }
 
+/// `given` has the data and the prepared code of the only sample that can name any.
 fn check_runs<E: Executor>(
     [mut executor, mut another]: [E; 2],
-    samples: Vec<Sample>,
+    (samples, given): (Vec<Sample>, Enclosed),
     calls: &Calls,
     tell: &dyn Fn(Checked),
 ) {
     let tell = |check, outcome| tell(Checked::new(check, outcome));
-    let subjects = samples.into_iter().map(|sample| Subject::run(sample, &mut executor, calls));
+    let subjects =
+        samples.into_iter().map(|sample| Subject::run(sample, &given, &mut executor, calls));
     let subjects = match subjects.collect::<Result<Vec<_>, _>>() {
         Ok(subjects) => subjects,
         Err(breach) => return tell(Check::Calls, Err(breach)),

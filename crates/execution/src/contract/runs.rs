@@ -5,7 +5,7 @@ use super::{
     calls::{Calls, Spent},
     lane,
 };
-use crate::{Executor, Input, LocalError, Meter, RunState};
+use crate::{Enclosed, Executor, Input, LocalError, Meter, RunState};
 use lattice_protocol::{Digest, Manifest};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
@@ -80,7 +80,7 @@ struct Trial<'a, E: Executor> {
 }
 
 pub fn failed(method: &str, error: LocalError) -> Breach {
-    let remedy = "Name a block whose data is here with --salt and --units, and return `Err` only for a fault of the machine.";
+    let remedy = "Name a real block with --units, and --data or --salt, and return `Err` only for a fault of the machine.";
     Breach { found: format!("`{method}` failed: {error}"), remedy }
 }
 
@@ -225,11 +225,11 @@ impl Sample {
 impl Subject {
     pub fn run<E: Executor>(
         Sample { manifest, name, is_test, lanes_result }: Sample,
+        given: &Enclosed,
         executor: &mut E,
         calls: &Calls,
     ) -> Result<Self, Breach> {
-        let input =
-            Input::prepared_here::<E>(manifest).map_err(|error| failed("prepare", error))?;
+        let input = Input::of(manifest, if is_test { <_>::default() } else { given.clone() });
         let begin = |executor: &mut E| Trial::begin(executor, &input, calls);
         let mut first = begin(executor)?;
         let units = first.explore(executor)?;

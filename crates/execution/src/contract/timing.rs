@@ -35,7 +35,7 @@ pub fn check<E: Executor>(executor: E, input: &Input, calls: &Calls) -> Outcome 
             format!(
                 "its calls slept for {asleep:.0?} and computed for {computing:.0?}, and only the latter counts"
             ),
-            "Do a block's work in the calls themselves. Leave waiting for data to a `DataSource`.",
+            "Do a block's work in the calls themselves. Have Lattice bring its data, with `Parts::DATA`.",
         );
     }
     let calmest = runs.into_iter().min_by_key(|&(counted, taken)| taken.saturating_sub(counted));

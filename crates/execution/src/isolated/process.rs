@@ -8,7 +8,7 @@ use crate::{
     child::Child,
     confinement::{LastWords, Said, UPGRADE_STEP, pass_on_no_files},
     procfs,
-    socket::PacketSocket,
+    socket::{Files, PacketSocket},
 };
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use serde::{Serialize, de::DeserializeOwned};
@@ -88,19 +88,19 @@ impl Process {
     pub fn call(
         &mut self,
         request: &Request,
-        file: Option<&File>,
+        files: Files<&File>,
         limits: CallTime,
     ) -> Result<Reply, Death> {
-        self.ask(request, file, limits).and_then(|answer| self.reply_in(answer))
+        self.ask(request, files, limits).and_then(|answer| self.reply_in(answer))
     }
 
     pub fn ask<T: DeserializeOwned>(
         &mut self,
         question: &impl Serialize,
-        file: Option<&File>,
+        files: Files<&File>,
         limits: CallTime,
     ) -> Result<T, Death> {
-        self.line.send_with_file(question, file).map_err(|_| self.autopsy())?;
+        self.line.send_with_files(question, files).map_err(|_| self.autopsy())?;
         self.await_packet(limits)
     }
 

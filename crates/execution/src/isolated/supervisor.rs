@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Fault, Input, LaneFigures, LocalError, Loss, Parts, Sealed, Slice, child::START_LIMIT,
-    confinement::UPGRADE_STEP,
+    confinement::UPGRADE_STEP, socket::Files,
 };
 use lattice_protocol::{Block, BlockRef};
 use std::{
@@ -170,7 +170,8 @@ impl Supervisor {
         self.dismiss(Some(block));
     }
 
-    pub fn begin(&mut self, Input { manifest, prepared }: &Input) -> Result<Ticket, LocalError> {
+    pub fn begin(&mut self, input: &Input) -> Result<Ticket, LocalError> {
+        let (manifest, enclosed) = (&input.manifest, input.enclosed());
         let (run, is_test) = (self.runs_begun, Some(*manifest) == self.test_block.map(Into::into));
         let ticket = Ticket { run, block: manifest.reference(), is_test, has_long_calls: false };
         // The lane makes room after an error. A death would cost all runs, and count against it.
@@ -183,12 +184,11 @@ impl Supervisor {
             return Err(error_for(fatal));
         }
         let keeps_calls_short = self.suspects().has_hung(ticket.block);
-        let (manifest, file) = (Box::new(*manifest), prepared.as_ref().map(Sealed::file));
-        let request =
-            Request::Begin { run, manifest, is_prepared: file.is_some(), keeps_calls_short };
+        let request = Request::Begin { run, manifest: Box::new(*manifest), keeps_calls_short };
+        let files = Sealed::files(&enclosed);
         // One that waits for its workers asks the next at once.
         for _ in 0..2 {
-            if !matches!(self.ask_with(&request, file, Some(ticket))?, Reply::Outdated) {
+            if !matches!(self.ask_with(&request, files, Some(ticket))?, Reply::Outdated) {
                 self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
                 return Ok(ticket);
             }
@@ -260,14 +260,14 @@ impl Supervisor {
     }
 
     fn ask(&mut self, request: &Request, about: Option<Ticket>) -> Result<Reply, LocalError> {
-        self.ask_with(request, None, about)
+        self.ask_with(request, [None; 2], about)
     }
 
     /// The one way into a worker that has started.
     fn ask_with(
         &mut self,
         request: &Request,
-        file: Option<&File>,
+        files: Files<&File>,
         about: Option<Ticket>,
     ) -> Result<Reply, LocalError> {
         if self.is_patient {
@@ -283,7 +283,7 @@ impl Supervisor {
         if is_timed || is_settling {
             worker.served = about.filter(|_| is_timed);
         }
-        let error = match worker.process.call(request, file, limits) {
+        let error = match worker.process.call(request, files, limits) {
             Ok(Reply::Failed(error)) => {
                 about
                     .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));

@@ -9,11 +9,10 @@ pub type RunId = u64;
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Probe,
-    /// Any prepared code comes with it as a file.
+    /// Any data and prepared code come with it as files.
     Begin {
         run: RunId,
         manifest: Box<Manifest>,
-        is_prepared: bool,
         keeps_calls_short: bool,
     },
     Run {

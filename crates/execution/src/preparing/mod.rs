@@ -10,7 +10,6 @@ mod schedule;
 mod shelf;
 mod workshop;
 
-pub(crate) use preparer::find;
 pub use preparer::{Preparer, serve_preparation};
 pub(crate) use schedule::{Need, Want};
 pub(crate) use workshop::Standing;
@@ -40,8 +39,8 @@ pub(crate) type Prepared = Option<Sealed>;
 /// Why a try gave nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Failure {
-    /// The code has not come, or this machine cannot prepare any. That says nothing of the block.
-    #[error("its code is not to be had: {0}")]
+    /// This machine cannot read the code, or cannot prepare any. That says nothing of the block.
+    #[error("its code cannot be prepared here: {0}")]
     Missing(String),
     #[error("its code could not be prepared: {0}")]
     Crashed(String),

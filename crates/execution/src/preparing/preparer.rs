@@ -1,11 +1,10 @@
 //! One try at preparing one code.
 
-use super::{Failure, Key, Prepared};
+use super::{Failure, Prepared};
 use crate::{
     Cause, Confinement, Death, Executor, LocalError, Sealed, child::serve_confined,
     confinement::Said, isolated::Process, panics::caught, socket::clipped, thread_cpu_time,
 };
-use lattice_protocol::Content;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
@@ -27,14 +26,13 @@ pub struct Preparer {
 
 enum Placement {
     Process(Box<dyn Fn() -> Command + Send + Sync>),
-    Thread(fn(Key, &File) -> Report),
+    Thread(fn(&[u8], &File) -> Report),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Report {
     Written,
     Invalid,
-    Missing(String),
     Failed(String),
 }
 
@@ -57,16 +55,16 @@ impl Preparer {
     /// Waits for the outcome, and gives it with the time for which it held a core or a place.
     pub(crate) fn prepare(
         &self,
-        key: Key,
+        code: &Sealed,
         limit: Duration,
     ) -> (Result<Prepared, Failure>, Duration) {
         let mut cost = LEAST_COST;
-        (self.try_once(key, limit, &mut cost), cost)
+        (self.try_once(code, limit, &mut cost), cost)
     }
 
     fn try_once(
         &self,
-        key: Key,
+        code: &Sealed,
         limit: Duration,
         cost: &mut Duration,
     ) -> Result<Prepared, Failure> {
@@ -75,19 +73,18 @@ impl Preparer {
         let report = match &self.place {
             Placement::Thread(work) => {
                 let began = thread_cpu_time();
-                let report = work(key, &output);
+                let report = work(code, &output);
                 *cost = (thread_cpu_time() - began).max(*cost);
                 report
             }
             Placement::Process(command) => {
                 let mut process = Process::start(command()).map_err(unable)?;
-                let report = process.ask(&key, Some(&output), limit.into());
+                let report = process.ask(&(), [Some(code.file()), Some(&output)], limit.into());
                 *cost = (process.cpu_time() + process.spent.asleep).max(*cost);
                 report.map_err(|death| failure(death, limit))?
             }
         };
         match report {
-            Report::Missing(error) => Err(Failure::Missing(error)),
             _ if *cost > limit => Err(Failure::TooSlow(limit)),
             Report::Failed(error) => Err(Failure::Crashed(error)),
             Report::Invalid => Ok(None),
@@ -111,30 +108,20 @@ fn failure(death: Death, limit: Duration) -> Failure {
 /// Makes one try for the [`Preparer`] that started this process. It builds no executor.
 pub fn serve_preparation<E: Executor>(confinement: &Confinement) -> io::Result<()> {
     serve_confined::<E>(confinement, E::MEMORY_LIMIT, |line, _| {
-        let (key, output) = line.receive_with_file()?;
-        line.send(&Said::Ok(work::<E>(key, &output.ok_or(io::ErrorKind::InvalidInput)?)))
+        let ((), files) = line.receive_with_files()?;
+        let [Some(code), Some(output)] = files? else {
+            return Err(io::ErrorKind::InvalidInput.into());
+        };
+        line.send(&Said::Ok(work::<E>(&Sealed::seal(code)?, &output)))
     })
 }
 
-fn work<E: Executor>(Key { shard, code }: Key, mut output: &File) -> Report {
+fn work<E: Executor>(code: &[u8], mut output: &File) -> Report {
     let work = || -> Result<Report, LocalError> {
-        let bytes = match find::<E>(shard, &code) {
-            Ok(bytes) => bytes,
-            Err(error) => return Ok(Report::Missing(clipped(error))),
-        };
-        let Some(prepared) = E::prepare(&bytes)? else { return Ok(Report::Invalid) };
+        let Some(prepared) = E::prepare(code)? else { return Ok(Report::Invalid) };
         output.write_all(&prepared)?;
         Ok(Report::Written)
     };
     let done = caught(work).unwrap_or_else(|text| Err(format!("it panicked: {text}").into()));
     done.unwrap_or_else(|error| Report::Failed(clipped(error)))
-}
-
-/// The bytes that `code` names, and no others.
-pub(crate) fn find<E: Executor>(shard: u16, code: &Content) -> Result<Vec<u8>, LocalError> {
-    let bytes = E::find_code(shard, code)?;
-    match Content::of(&bytes) == Some(*code) {
-        true => Ok(bytes),
-        false => Err(format!("`find_code` gave other bytes than those of {}", code.root).into()),
-    }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// After that a code gets new tries, since this machine may have been at fault.
 const REMEMBERED_US: u64 = 600_000_000;
-/// Between a shard's tries at missing code, each of which costs a process.
+/// Between a shard's tries that fail for this machine's sake, each of which may cost a process.
 const REST_US: u64 = 1_000_000;
 const FORESIGHTS_REST_US: u64 = 10_000_000;
 

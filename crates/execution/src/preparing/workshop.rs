@@ -6,16 +6,16 @@ use super::{
     schedule::{Schedule, Try},
     shelf::{Item, Shelf},
 };
-use crate::LaneFigures;
+use crate::{LaneFigures, Larder};
 use lattice_ledger::Ledger;
-use lattice_protocol::{LaneCount, ValidatorId};
+use lattice_protocol::{Content, LaneCount, ValidatorId};
 use std::{
     collections::BTreeSet,
     io,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 const LOWEST_PRIORITY: i32 = 19;
@@ -61,9 +61,12 @@ impl Workshop {
         workshop
     }
 
-    /// Says how each stands, and begins work on those that are awaited. There is no queue, so code that
+    /// Says how each stands, and begins work on those whose bytes have come. There is no queue, so code that
     /// is no longer asked for is not begun.
-    pub(crate) fn ask(&self, wants: &[Want]) -> Vec<Standing> {
+    pub(crate) fn ask(&self, wants: &[Want], larder: &Larder) -> Vec<Standing> {
+        // The larder asks the workshop under its own lock.
+        let has_code = |want: &Want| larder.has(want.key.shard, &want.key.code);
+        let here = BTreeSet::from_iter(wants.iter().filter(|it| has_code(it)).map(|it| it.key));
         let (now_us, mut state) = (self.now_us(), self.state());
         let State { schedule, shelf, .. } = &mut *state;
         let (mut stored, mut unknown) = (Vec::new(), Vec::new());
@@ -76,7 +79,8 @@ impl Workshop {
                     stored.push(want.key);
                 }
                 (None, Some(failure)) => return Standing::Failed(failure.clone()),
-                (None, None) => unknown.push(*want),
+                (None, None) if here.contains(&want.key) => unknown.push(*want),
+                (None, None) => {}
             }
             Standing::Awaited
         };
@@ -89,7 +93,8 @@ impl Workshop {
             }
         }
         for begun in tries {
-            if let Err(error) = self.spawn(move |this| this.make(begun)) {
+            let larder = larder.clone();
+            if let Err(error) = self.spawn(move |this| this.make(begun, &larder)) {
                 self.note_end(begun, Err(Failure::Missing(error.to_string())), 0);
             }
         }
@@ -98,11 +103,16 @@ impl Workshop {
 
     /// A validator runs few of a shard's blocks. If each began only at its own first, every block for long
     /// after an upgrade would have some in its sample who are not ready.
-    pub(crate) fn foresee(&self, ledger: &Ledger, me: ValidatorId) {
+    pub(crate) fn foresee(&self, ledger: &Ledger, me: ValidatorId, larder: &Larder) {
         let Some(ratio_ppm) = ledger.ratio_ppm(me) else { return };
         let keys = BTreeSet::from_iter(ledger.open_blocks().filter_map(|it| Key::of(&it.block)));
         let want = |key| Want { key, need: Need::Foresight, ratio: f64::from(ratio_ppm) / 1e6 };
-        self.ask(&Vec::from_iter(keys.into_iter().map(want)));
+        self.ask(&Vec::from_iter(keys.into_iter().map(want)), larder);
+    }
+
+    /// Whether it would need the code's bytes.
+    pub(crate) fn lacks(&self, shard: u16, &code: &Content) -> bool {
+        !self.state().shelf.has(&Key { shard, code })
     }
 
     pub(crate) fn figures(&self) -> LaneFigures {
@@ -132,12 +142,15 @@ impl Workshop {
         }
     }
 
-    fn make(&self, begun: Try) {
+    fn make(&self, begun: Try, larder: &Larder) {
         // The priority is this thread's alone, and a process that it starts inherits it.
         if begun.is_background {
             _ = rustix::process::nice(LOWEST_PRIORITY);
         }
-        let (outcome, cost) = self.0.preparer.prepare(begun.key, begun.limit);
+        let (outcome, cost) = match larder.copy(begun.key.shard, &begun.key.code) {
+            Ok(code) => self.0.preparer.prepare(&code, begun.limit),
+            Err(error) => (Err(Failure::Missing(error.to_string())), Duration::ZERO),
+        };
         self.note_end(begun, outcome.clone(), cost.as_micros() as u64);
         if let (Ok(prepared), Some(folder)) = (outcome, &self.0.folder) {
             _ = folder.write(&begun.key, &prepared).inspect_err(warn_of_the_folder);
@@ -161,8 +174,6 @@ impl Workshop {
                 self.delete(&gone);
                 tracing::info!(shard, root = %code.root, is_valid, bytes, cpu_ms, "prepared code");
             }
-            // Where a data source brings the code, only a duty makes it come.
-            Err(Failure::Missing(_)) if ended.need == Need::Foresight => {}
             Err(cause) => {
                 state.figures.prepare_errors += 1;
                 drop(state);

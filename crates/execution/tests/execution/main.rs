@@ -11,6 +11,8 @@ mod long_checks;
 mod network;
 mod speeds;
 mod stopwatch;
+#[allow(dead_code, reason = "the tests of workers use the rest")]
+mod supply;
 mod team;
 mod thread;
 mod untimed;

@@ -1,9 +1,9 @@
-//! Blocks that name a parent or code, on a lane with real workers and real preparers.
+//! Blocks that name a parent, data or code, on a lane with real workers and real preparers.
 
-use crate::{bench, this_program};
+use crate::{bench, harness::Net, supply::Steered, this_program};
 use lattice_execution::{
-    Confinement, Executor, Input, Isolated, Lane, LocalError, Output, Parts, Place, Preparer,
-    Runner, Workload, Workshop, serve, serve_preparation, thread_cpu_time,
+    Confinement, Executor, Input, Isolated, Lane, Larder, LocalError, Output, Parts, Place,
+    Preparer, Runner, Workload, Workshop, serve, serve_preparation, thread_cpu_time,
 };
 use lattice_planner::{Agenda, Duty, DutyKind};
 use lattice_protocol::{
@@ -13,6 +13,7 @@ use lattice_rules::{Calibration, Log2, calibration::Profile};
 use std::{
     env, fs,
     path::PathBuf,
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -20,7 +21,7 @@ use tempfile::TempDir;
 
 const SECOND_US: u64 = 1_000_000;
 
-/// Its code is a word that says how `prepare` behaves, in a file in the working folder.
+/// Its code is a word that says how `prepare` behaves.
 struct Compiling;
 
 fn burn(time: Duration) {
@@ -34,17 +35,9 @@ fn result_of(prepared: &[u8], parent: Option<Digest>) -> Digest {
 
 impl Executor for Compiling {
     type Run = Digest;
-    const TAKES: Parts = Parts::PARENT.and(Parts::CODE);
+    const TAKES: Parts = Parts::PARENT.and(Parts::DATA).and(Parts::CODE);
     const PREPARATION_LIMIT: Duration = Duration::from_secs(1);
     const PREPARED_BYTES: u64 = 16 << 20;
-
-    fn readable() -> Vec<PathBuf> {
-        vec!["code".into()]
-    }
-
-    fn find_code(_: u16, code: &Content) -> Result<Vec<u8>, LocalError> {
-        Ok(fs::read(format!("code/{}", code.root))?)
-    }
 
     fn prepare(code: &[u8]) -> Result<Option<Vec<u8>>, LocalError> {
         match str::from_utf8(code)? {
@@ -66,7 +59,11 @@ impl Executor for Compiling {
     }
 
     fn begin_with(&mut self, input: &Input) -> Result<Digest, LocalError> {
-        Ok(result_of(input.code().map_or(&[], |code| code.prepared), input.parent_result()))
+        let ends = input.data().map(|data| Digest::of(&[&[data[0], data[data.len() - 1]]]));
+        Ok(result_of(
+            input.code().map_or(&[], |code| code.prepared),
+            ends.or(input.parent_result()),
+        ))
     }
 
     fn advance(&mut self, _: &mut Digest, _: u64) -> Result<(), LocalError> {
@@ -91,6 +88,9 @@ pub fn serve_compiling() {
 
 struct Validator {
     lane: Lane<Isolated>,
+    supply: Arc<Steered>,
+    larder: Larder,
+    workshop: Workshop,
     home: TempDir,
     now_us: u64,
     /// Its slowness against the reference machine.
@@ -99,9 +99,7 @@ struct Validator {
 
 impl Validator {
     fn new() -> Self {
-        let home = TempDir::new().unwrap();
-        fs::create_dir(home.path().join("code")).unwrap();
-        Self::at(home, "1.0")
+        Self::at(TempDir::new().unwrap(), "1.0")
     }
 
     fn at(home: TempDir, release: &str) -> Self {
@@ -115,23 +113,19 @@ impl Validator {
         };
         let (preparer, place) =
             (Preparer::isolated::<Compiling>(command(&["--for-code"])), Place::alone());
-        place.equip(Workshop::open(
-            preparer,
-            LaneCount::ONE,
-            &home.path().join("prepared"),
-            release,
-        ));
+        let workshop =
+            Workshop::open(preparer, LaneCount::ONE, &home.path().join("prepared"), release);
+        let supply = Arc::<Steered>::default();
+        let larder = Larder::new(0, supply.clone(), || {});
+        place.equip(workshop.clone());
+        place.stock(larder.clone());
         let lane = Lane::at(place, Isolated::start(command(&[])).unwrap(), Rules::default());
-        Self { lane, home, now_us: 0, ratio: 1.0 }
-    }
-
-    fn file_of(&self, code: &str) -> PathBuf {
-        self.home.path().join(format!("code/{}", Content::of(code.as_bytes()).unwrap().root))
+        Self { lane, supply, larder, workshop, home, now_us: 0, ratio: 1.0 }
     }
 
     /// On a valid block, whose code it has.
     fn duty(&self, shard: u16, slot: u32, code: &str) -> Duty {
-        fs::write(self.file_of(code), code).unwrap();
+        self.supply.give(code.to_owned());
         let parent = Parent { slot: 0, digest: Digest::default(), result: Digest::of(&[b"state"]) };
         let result = result_of(code.to_ascii_uppercase().as_bytes(), Some(parent.result));
         let duty = bench::duty(DutyKind::Check, slot, 1);
@@ -147,15 +141,14 @@ impl Validator {
 
     /// The lane's next word. The log's time passes at `pace` times the real one.
     fn next(&mut self, duties: &[Duty], pace: u64) -> Output {
-        let (began, from_us) = (Instant::now(), self.now_us);
+        let (began, from_us, net) = (Instant::now(), self.now_us, Net::new(4, 1, 3));
         loop {
             assert!(began.elapsed() < Duration::from_secs(120), "the lane is silent");
             self.now_us = from_us + began.elapsed().as_micros() as u64 * pace;
-            self.lane.observe(Agenda {
-                duties: duties.into(),
-                now_us: self.now_us,
-                ..<_>::default()
-            });
+            let mut agenda =
+                Agenda { duties: duties.into(), now_us: self.now_us, ..<_>::default() };
+            self.larder.follow(&net.ledger, &mut agenda, Some(&self.workshop));
+            self.lane.observe(agenda);
             match self.lane.turn().map(|turn| turn.output) {
                 Some(Some(output)) => return output,
                 Some(None) => {}
@@ -206,7 +199,7 @@ pub fn prepared_code_serves_later_blocks_and_starts_but_no_other_release_or_shar
         [(0, 0), (0, 1), (1, 0)].map(|(shard, slot)| validator.duty(shard, slot, "code"));
     validator.assert_valid(first);
     validator.stored(1);
-    fs::remove_file(validator.file_of("code")).unwrap();
+    validator.supply.lose(b"code");
     validator.assert_valid(second);
     let mut validator = Validator::at(validator.home, "1.0");
     validator.assert_valid(first);
@@ -228,15 +221,34 @@ pub fn a_damaged_file_is_prepared_again_and_only_four_codes_of_a_shard_stay() {
     assert!(!validator.stored(4).contains(&file));
 }
 
-pub fn a_block_waits_for_code_that_is_missing_or_is_not_the_named_one() {
-    let mut validator = Validator::new();
-    let duty = validator.duty(0, 0, "code");
-    fs::write(validator.file_of("code"), "edoc").unwrap();
-    while validator.now_us < 60 * SECOND_US {
-        assert_eq!(validator.next(&[duty], 20), Output::Pass(duty.reference, PassCause::NoData));
+fn with_data(duty: Duty, data: &[u8]) -> Duty {
+    let result = result_of(b"CODE", Some(Digest::of(&[&[data[0], data[data.len() - 1]]])));
+    let block = Manifest { data: Content::of(data), result, ..duty.block };
+    Duty { block, reference: block.reference(), ..duty }
+}
+
+pub fn a_block_waits_for_its_code_and_for_its_data() {
+    for (early, late) in [("code", "data"), ("data", "code")] {
+        let mut validator = Validator::new();
+        let duty = with_data(validator.duty(0, 0, "code"), b"data");
+        validator.supply.give(early);
+        validator.supply.lose(late.as_bytes());
+        while validator.now_us < 60 * SECOND_US {
+            let lack = Output::Pass(duty.reference, PassCause::NoData);
+            assert_eq!(validator.next(&[duty], 20), lack);
+        }
+        validator.supply.give(late);
+        validator.assert_valid(duty);
     }
-    fs::write(validator.file_of("code"), "code").unwrap();
-    validator.assert_valid(duty);
+}
+
+pub fn a_confined_worker_is_handed_the_longest_data_outside_the_blocks_time() {
+    let (mut validator, data) = (Validator::new(), [vec![1; (64 << 20) - 1], vec![2]].concat());
+    let duty = with_data(validator.duty(0, 0, "code"), &data);
+    validator.supply.give(data);
+    let answer = validator.answer(duty);
+    let is_quick = matches!(answer, Output::Reading(_, it) if it.time_us < 5000);
+    assert!(is_valid(answer, duty) && is_quick, "{answer:?}");
 }
 
 pub fn a_preparer_is_confined() {
@@ -260,7 +272,7 @@ pub fn a_lane_passes_on_code_that_cannot_be_prepared_and_keeps_its_worker() {
         validator.assert_unable(validator.duty(shard, 0, code));
         // It is not tried again for the shard's next block.
         let next = validator.duty(shard, 1, code);
-        fs::remove_file(validator.file_of(code)).unwrap();
+        validator.supply.lose(code.as_bytes());
         validator.assert_unable(next);
     }
     validator.assert_valid(validator.duty(9, 0, "code"));
@@ -279,7 +291,9 @@ pub fn an_executor_of_an_earlier_release_is_shown_no_block_with_parts() {
     let mut validator = Validator::new();
     validator.lane = Lane::new(crate::start(), Rules::default());
     let whole = validator.duty(0, 0, "code");
-    for block in [Manifest { parent: None, ..whole.block }, Manifest { code: None, ..whole.block }]
+    let (bare, Manifest { parent, code, .. }) = (Manifest::from(whole.block.block()), whole.block);
+    let data = Content::of(b"data");
+    for block in [Manifest { parent, ..bare }, Manifest { data, ..bare }, Manifest { code, ..bare }]
     {
         validator.assert_unable(Duty { block, reference: block.reference(), ..whole });
     }

@@ -2,7 +2,7 @@
 
 use super::{Clock, Corruption, Hardware};
 use lattice_execution::{
-    Input, Isolated, LaneFigures, Lanes, LocalError, Loss, Meter, Parts, Slice, Worker,
+    Input, Isolated, LaneFigures, Lanes, LocalError, Loss, Meter, Parts, Slice,
 };
 use lattice_protocol::{Block, BlockRef, LaneCount};
 use std::{ffi::OsString, io, time::Duration};
@@ -18,8 +18,8 @@ pub trait OwnExecutor {
     /// A worker for each lane of the validator that this process is.
     fn start_workers(&self, lanes: LaneCount) -> io::Result<Vec<Isolated>>;
 
-    /// Gives its lanes all that a node's have, such as the data source.
-    fn equip(&self, lanes: Lanes) -> io::Result<Box<dyn Worker>>;
+    /// Gives its lanes all that a node's have, such as a workshop.
+    fn equip(&self, lanes: Lanes) -> io::Result<Lanes>;
 }
 
 /// A planned slowness multiplies its times, and the lane then waits for as long.

@@ -1,0 +1,107 @@
+//! The bytes that are on their way to the lanes, and those that wait for them in memory.
+
+use super::{Fetch, Supply, Want};
+use bytes::Bytes;
+use lattice_protocol::Content;
+use std::{
+    collections::BTreeMap,
+    task::{Context, Poll, Waker},
+};
+
+type Key = (u16, Content);
+
+enum Item {
+    Coming(Fetch),
+    Held(Bytes),
+    /// More urgent bytes needed its room. The supply has it on its disk.
+    SetAside,
+}
+
+pub(super) struct Holdings {
+    most_bytes: usize,
+    wants: Vec<Want>,
+    items: BTreeMap<Key, Item>,
+}
+
+impl Holdings {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { most_bytes, wants: Vec::new(), items: BTreeMap::new() }
+    }
+
+    pub fn get(&self, shard: u16, &content: &Content) -> Option<&Bytes> {
+        match self.items.get(&(shard, content))? {
+            Item::Held(bytes) => Some(bytes),
+            Item::Coming(_) | Item::SetAside => None,
+        }
+    }
+
+    /// Says whether that is a change, which the next [`Self::advance`] will act on.
+    pub fn want(&mut self, wants: Vec<Want>) -> bool {
+        std::mem::replace(&mut self.wants, wants) != self.wants
+    }
+
+    /// Only bytes that have come take room, so those that a producer withholds keep no others out.
+    pub fn advance(&mut self, supply: &dyn Supply, waker: &Waker) {
+        let (mut earlier, mut held) = (std::mem::take(&mut self.items), 0);
+        for want in &self.wants {
+            let key = (want.block.shard, want.content);
+            if self.items.contains_key(&key) {
+                continue;
+            }
+            let fits = held == 0 || held + want.content.bytes() <= self.most_bytes;
+            let mut item = match earlier.remove(&key) {
+                Some(Item::SetAside) if fits => Item::Coming(supply.fetch(want)),
+                known => known.unwrap_or_else(|| Item::Coming(supply.fetch(want))),
+            };
+            if let Item::Coming(fetch) = &mut item
+                && let Poll::Ready(bytes) = fetch.as_mut().poll(&mut Context::from_waker(waker))
+            {
+                item = bytes
+                    .map_or_else(|| Item::Coming(Box::pin(std::future::pending())), Item::Held);
+            }
+            match item {
+                Item::Held(_) if fits => held += want.content.bytes(),
+                Item::Held(_) => item = Item::SetAside,
+                _ => {}
+            }
+            self.items.insert(key, item);
+        }
+    }
+
+    pub fn has_come(&self, shard: u16, &content: &Content) -> bool {
+        matches!(self.items.get(&(shard, content)), Some(Item::Held(_) | Item::SetAside))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lattice_protocol::BlockRef;
+
+    /// It has each shard's number, a hundred times.
+    struct Full;
+
+    impl Supply for Full {
+        fn fetch(&self, want: &Want) -> Fetch {
+            Box::pin(std::future::ready(Some(vec![want.block.shard as u8; 100].into())))
+        }
+    }
+
+    fn want(shard: u16) -> Want {
+        let block = BlockRef { shard, slot: 0, digest: <_>::default() };
+        Want { block, content: Content::of(&[shard as u8; 100]).unwrap() }
+    }
+
+    #[test]
+    fn the_most_urgent_bytes_get_the_room_and_others_come_back_after_them() {
+        let mut holdings = Holdings::new(250);
+        let mut held = |shards: &[u16]| {
+            holdings.want(shards.iter().copied().map(want).collect());
+            holdings.advance(&Full, Waker::noop());
+            Vec::from_iter((0..4).filter(|&it| holdings.get(it, &want(it).content).is_some()))
+        };
+        assert_eq!(held(&[0, 0, 1, 2]), [0, 1]);
+        assert_eq!(held(&[3, 0, 1, 2]), [0, 3]);
+        assert_eq!(held(&[1, 2]), [1, 2]);
+    }
+}
