@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 #[derive(Clone, Debug)]
 pub enum Deed {
     Voted(Ballot),
-    Signed(Entry),
+    Signed(Box<Entry>),
     /// It passed another's proposal on.
     Relayed {
         view: u64,
@@ -70,7 +70,7 @@ impl Witness {
             }
             Message::Entries(entries) => {
                 let own = entries.iter().filter(|entry| entry.validator() == Some(self.me));
-                Some((Fuse::Entry, own.copied().map(Deed::Signed).collect()))
+                Some((Fuse::Entry, own.map(|&entry| Deed::Signed(entry.into())).collect()))
             }
             // It is not synced, so the power takes it from its author's memory.
             Message::Sheet(brief) => {
