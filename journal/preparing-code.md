@@ -75,5 +75,5 @@ nine 0.50 to 0.76 s, against 0.46 to 0.50 s before the upgrade. `begin_with` too
 - A validator that is compiling says `no-data`, so a block's account cannot tell that from missing code.
 - `check-executor` still refuses one unit of over 1 ms, which a dear precompile has even with `Ticking`.
 - The simulator and the fault simulation have no blocks with code.
-- CI builds the wasmtime example and runs it on real nodes, but not its lints and five unit tests. They pass by hand, and [this patch](preparing-code.patch) adds their check.
+- CI builds the wasmtime example and runs it on real nodes, but not its lints and five unit tests. They pass by hand, and a patch added their check later, as `wasmtime-tests`.
 - `Ticking`'s cost for each tick and each pause has not been measured, and revm has not been run on it.

@@ -50,9 +50,7 @@ class Network(ExitStack):
             settings = (
                 f'key = "validator.key"\ngenesis = "../genesis.json"\napi = "{self.api(node)}"\n'
             )
-            (self.folder / f"{node}/node.toml").write_text(
-                f'{settings}[executor]\nstore = "store"\n'
-            )
+            (self.folder / f"{node}/node.toml").write_text(settings)
         self.run("keygen", "producer")
         members = ["--validators", *(f"{node}/validator.pub" for node in NODES)]
         self.run(
@@ -97,7 +95,7 @@ class Network(ExitStack):
 
 def flags_of(block: Json) -> list[str]:
     flags = [f"--{key}={block[key]}" for key in ("slot", "units", "salt")]
-    return [*flags, f"--code=store/{block['code']['root']}"]
+    return [*flags, *(f"--{key}=bytes/{block[key]['root']}" for key in ("data", "code"))]
 
 
 def main() -> None:
@@ -108,7 +106,7 @@ def main() -> None:
     parser.add_argument("dir", type=lambda path: Path(path).resolve())
     parser.add_argument("--port", type=int, default=7600)
     args = parser.parse_args()
-    make = [args.bin / "wasmtime-make", args.dir / "store", f"--upgrade-at={UPGRADE_AT}"]
+    make = [args.bin / "wasmtime-make", args.dir / "bytes", f"--upgrade-at={UPGRADE_AT}"]
     lines = subprocess.check_output([*make, f"--blocks={UPGRADE_AT + AFTER + 1}"], text=True)
     *blocks, last = (json.loads(line)["block"] for line in lines.splitlines())
     with Network(args.bin, args.dir, args.port) as network:
@@ -118,20 +116,18 @@ def main() -> None:
         lanes = [network.status(node)["lane"] for node in NODES]
         print("preparing took", *(f"{lane['prepare_us'] / 1e6:.1f} s" for lane in lanes))
 
-        # The other two must then run the block, and have only what they kept.
-        (args.dir / "store" / last["code"]["root"]).rename(args.dir / "code")
+        # The other two must then run the block, with the prepared code that they kept.
         for node in NODES[1:]:
             network.nodes[node].terminate()
             network.nodes[node].wait()
             if node != NODES[-1]:
                 network.start(node)
                 network.run("status", "--node", network.api(node), "--wait", "2m", check=False)
-        kept = {**last, "code": {**last["code"], "root": "../code"}}
-        accepted.append(network.is_accepted(kept))
-    (args.dir / "code").rename(args.dir / "store" / last["code"]["root"])
+        accepted.append(network.is_accepted(last))
+        again = sum(network.status(node)["lane"]["prepared"] for node in NODES[1:-1])
     parent = f"--parent-result={last['parent']['result']}"
     print(network.run("check-executor", "--node-config=0/node.toml", *flags_of(last), parent))
-    if not all(accepted) or any(lane["prepared"] != 2 for lane in lanes):
+    if not all(accepted) or again or any(lane["prepared"] != 2 for lane in lanes):
         sys.exit(f"a block was rejected, or a code was not prepared exactly once: {lanes}")
 
 

@@ -1,21 +1,14 @@
 //! wasmi behind [`Executor`].
 
-use crate::{
-    BROUGHT, FETCHED, LARGEST_MODULE, Program, limits::Limits, read_module, sources::Sources,
-};
-use lattice::{Block, DataSource, Digest, Executor, LocalError, RunState};
-use std::{
-    hint::black_box,
-    path::{Path, PathBuf},
-};
+use crate::{BROUGHT, LARGEST_MODULE, Program, limits::Limits, read_module};
+use lattice::{Block, Digest, Executor, Input, LocalError, Parts, RunState};
+use std::{hint::black_box, ops::Deref, path::PathBuf};
 use wasmi::{
     CompilationMode, Config, EnforcedLimits, Engine, Error, Linker, Module, Store, TrapCode,
     TypedFunc, TypedResumableCall, TypedResumableCallOutOfFuel, errors::ErrorKind,
 };
 use wasmparser::{Parser, Payload};
 
-/// The node and its workers share their working folder.
-const HOME: &str = "";
 /// So that a unit of the dearest instructions still takes well under a millisecond.
 const FUEL_PER_UNIT: u64 = 1000;
 /// wasmi compiles a module in one call, which this keeps short. Its data section is only copied.
@@ -40,7 +33,7 @@ pub struct Run {
 }
 
 enum Stage {
-    Read(Vec<u8>),
+    Read(Box<dyn Deref<Target = [u8]>>),
     Ready(Main),
     Paused(TypedResumableCallOutOfFuel<i64>),
     Returned(i64),
@@ -57,8 +50,9 @@ impl Default for Vm {
 }
 
 impl Run {
-    pub fn new(module: Vec<u8>, gas_limit: u64) -> Self {
-        let stage = if is_too_large(&module) { Stage::Invalid } else { Stage::Read(module) };
+    pub fn new(module: impl Deref<Target = [u8]> + 'static, gas_limit: u64) -> Self {
+        let stage =
+            if is_too_large(&module) { Stage::Invalid } else { Stage::Read(Box::new(module)) };
         Self { store: new_store(), stage, units_left: gas_limit, fuel_used: 0 }
     }
 
@@ -69,16 +63,24 @@ impl Run {
 
 impl Executor for Vm {
     type Run = Run;
+    const TAKES: Parts = Parts::DATA;
 
     fn readable() -> Vec<PathBuf> {
-        [BROUGHT, FETCHED].map(|folder| Path::new(HOME).join(folder)).into()
+        vec![BROUGHT.into()]
+    }
+
+    fn begin_with(&mut self, input: &Input) -> Result<Run, LocalError> {
+        match input.data() {
+            Some(module) => Ok(Run::new(module.clone(), input.block().units)),
+            None => self.begin(&input.block()),
+        }
     }
 
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         if block.salt == Digest::of(&[&self.test_module]) {
             return Ok(Run::new(self.test_module.clone(), block.units));
         }
-        Ok(Run::new(read_module(Path::new(HOME), &block.salt)?, block.units))
+        Ok(Run::new(read_module(&block.salt)?, block.units))
     }
 
     fn load(&mut self, run: &mut Run) -> Result<bool, LocalError> {
@@ -134,10 +136,6 @@ impl Executor for Vm {
     fn test_block(&mut self) -> Option<Block> {
         let (salt, result) = (Digest::of(&[&self.test_module]), TEST_RESULT.parse().ok()?);
         Some(Block { shard: u16::MAX, slot: 0, units: TEST_UNITS, salt, result })
-    }
-
-    fn data_source() -> Result<Option<impl DataSource>, LocalError> {
-        Sources::open(Path::new(HOME))
     }
 }
 
@@ -237,6 +235,16 @@ mod tests {
         };
         assert!(is_valid(padded(LARGEST_PROGRAM / 2).unwrap()));
         assert!(!is_valid(padded(LARGEST_PROGRAM).unwrap()));
+    }
+
+    #[test]
+    fn a_block_runs_the_module_that_it_names_as_its_data() {
+        let (mut vm, module) = (Vm::default(), Program::Memory.module(10, 1));
+        let block = Block { salt: Digest::default(), ..vm.test_block().unwrap() };
+        let block = lattice::Manifest { data: lattice::Content::of(&module), ..block.into() };
+        let input = Input::prepared_here::<Vm>(block, Some(&module), None).unwrap();
+        let result = finish(vm.begin_with(&input).unwrap(), 100);
+        assert!(result.0.is_some() && result == finish(Run::new(module, block.units), 100));
     }
 
     #[test]

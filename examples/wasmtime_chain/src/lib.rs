@@ -4,11 +4,9 @@
 //! leaves, so a child's parent vouches for that data.
 
 mod runtime;
-mod store;
 mod vm;
 
 pub use runtime::{Runtime, sample_code};
-pub use store::Store;
 pub use vm::Vm;
 
 use lattice::{Content, Digest};
@@ -21,7 +19,7 @@ pub struct State {
     pub value: i64,
 }
 
-/// A block's data. Its salt is the hash of this in JSON.
+/// A block's data, in JSON.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Body {
     pub state: State,

@@ -1,25 +1,14 @@
 //! wasmtime behind [`Executor`].
 
-use crate::{Body, Runtime, State, Store, runtime::Step, sample_code};
-use lattice::{Block, Content, Digest, Executor, Input, LocalError, Parts, RunState, Settings};
-use serde::Deserialize;
-use std::{hint::black_box, path::PathBuf, sync::OnceLock, task::Poll};
+use crate::{Body, Runtime, State, runtime::Step, sample_code};
+use lattice::{Block, Content, Digest, Executor, Input, LocalError, Parts, RunState};
+use std::{hint::black_box, task::Poll};
 
 const BUILT_IN_FUNCTIONS: u32 = 16;
 const PROBE_CALLS: i64 = 600;
 const TEST_CALLS: i64 = 250_000;
 const TEST_UNITS: u64 = 10_000;
 const TEST_RESULT: &str = "ed377e78b149bacf8b4812ddb63a7933d437e65d9bcc8689048348b48ce54535";
-
-static STORE: OnceLock<Store> = OnceLock::new();
-
-/// `[executor]` in `node.toml`.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Table {
-    /// In place of the executor's own folder.
-    store: Option<PathBuf>,
-}
 
 /// It has a built-in runtime, for the probe and the test block.
 pub struct Vm {
@@ -31,10 +20,6 @@ pub enum Run {
     Running { step: Step, body: Body, units_left: u64 },
     Finished(State),
     Invalid,
-}
-
-fn store() -> &'static Store {
-    STORE.get().expect("`configure` comes first")
 }
 
 impl Default for Vm {
@@ -56,27 +41,13 @@ impl Run {
 impl Executor for Vm {
     type Run = Run;
     const VERSION: &'static str = env!("CARGO_PKG_VERSION");
-    const TAKES: Parts = Parts::PARENT.and(Parts::CODE);
-
-    fn configure(settings: &Settings) -> Result<(), LocalError> {
-        let Table { store } = settings.parse()?;
-        STORE.get_or_init(|| Store(store.unwrap_or(settings.folder.clone())));
-        Ok(())
-    }
-
-    fn readable() -> Vec<PathBuf> {
-        vec![store().0.clone()]
-    }
-
-    fn find_code(_: u16, code: &Content) -> Result<Vec<u8>, LocalError> {
-        Ok(store().code(code)?)
-    }
+    const TAKES: Parts = Parts::PARENT.and(Parts::DATA).and(Parts::CODE);
 
     fn prepare(code: &[u8]) -> Result<Option<Vec<u8>>, LocalError> {
         Runtime::compile(code)?.map(|runtime| runtime.to_bytes()).transpose()
     }
 
-    /// Only the test block may name no code.
+    /// Only the test block may name no data or code.
     fn begin(&mut self, block: &Block) -> Result<Run, LocalError> {
         let is_test = Some(*block) == self.test_block();
         Ok(if is_test { Run::new(&self.runtime, self.test, block.units) } else { Run::Invalid })
@@ -84,12 +55,12 @@ impl Executor for Vm {
 
     fn begin_with(&mut self, input: &Input) -> Result<Run, LocalError> {
         let block = input.block();
-        let Some(code) = input.code() else { return self.begin(&block) };
+        let Some((data, code)) = input.data().zip(input.code()) else { return self.begin(&block) };
         let fits = |Body { state, .. }: &Body| {
             state.code == code.content
                 && input.parent_result().is_none_or(|it| it == state.digest())
         };
-        let Some(body) = store().body(&block.salt)?.filter(fits) else { return Ok(Run::Invalid) };
+        let Some(body) = serde_json::from_slice(data).ok().filter(fits) else { return Ok(Run::Invalid) };
         // SAFETY: Lattice gives only what this program's `prepare` has made.
         Ok(Run::new(&unsafe { Runtime::map(code.prepared) }?, body, block.units))
     }
@@ -134,25 +105,32 @@ mod tests {
     use super::*;
     use lattice::{Manifest, Parent};
 
-    fn store() -> &'static Store {
-        STORE.get_or_init(|| Store(tempfile::tempdir().unwrap().keep()))
+    /// With the bytes that it names.
+    #[derive(Clone)]
+    struct Whole {
+        block: Manifest,
+        data: Option<Vec<u8>>,
+        code: Option<Vec<u8>>,
     }
 
     /// A child of its state, with as many units as it needs.
-    fn block(code: &[u8]) -> Manifest {
-        let state = State { code: store().put_code(code).unwrap(), value: 7 };
+    fn whole(code: &[u8]) -> Whole {
+        let state = State { code: Content::of(code).unwrap(), value: 7 };
         let body = Body { state, input: 5000, upgrade: None };
         let (value, units) =
             Runtime::compile(code).unwrap().unwrap().step(7, 5000).finish().unwrap();
-        let (salt, result) =
-            (store().put_body(&body).unwrap(), body.next_state(value.unwrap_or(0)).digest());
+        let (salt, result) = (Digest::default(), body.next_state(value.unwrap_or(0)).digest());
         let parent = Some(Parent { slot: 0, digest: Digest::default(), result: state.digest() });
-        Manifest { shard: 0, slot: 1, units, salt, result, parent, code: Some(state.code) }
+        let block = Manifest { parent, ..Block { shard: 0, slot: 1, units, salt, result }.into() };
+        Whole { block, data: serde_json::to_vec(&body).ok(), code: Some(code.into()) }
     }
 
-    fn result(block: Manifest, cut: u64) -> Option<Digest> {
+    fn result(Whole { block, data, code }: &Whole, cut: u64) -> Option<Digest> {
         let (mut vm, mut left) = (Vm::default(), block.units);
-        let mut run = vm.begin_with(&Input::prepared_here::<Vm>(block).unwrap()).unwrap();
+        let (data, code) = (data.as_deref(), code.as_deref());
+        let named =
+            Manifest { data: data.and_then(Content::of), code: code.and_then(Content::of), ..*block };
+        let mut run = vm.begin_with(&Input::prepared_here::<Vm>(named, data, code).unwrap()).unwrap();
         while vm.state(&run) == RunState::Running {
             vm.advance(&mut run, cut.min(left)).unwrap();
             left -= cut.min(left);
@@ -167,30 +145,33 @@ mod tests {
 
     #[test]
     fn neither_the_result_nor_the_gas_depends_on_how_the_run_is_cut() {
-        let block = block(&sample_code(3));
+        let good = whole(&sample_code(3));
+        let block = good.block;
+        let short = Whole { block: Manifest { units: block.units - 1, ..block }, ..good.clone() };
         for cut in [1, 7, block.units] {
-            assert_eq!(result(block, cut), Some(block.result));
-            assert_eq!(result(Manifest { units: block.units - 1, ..block }, cut), None);
+            assert_eq!((result(&good, cut), result(&short, cut)), (Some(block.result), None));
         }
     }
 
     #[test]
     fn a_block_can_choose_neither_its_state_nor_its_code() {
-        let (block, other) = (block(&sample_code(4)), block(&sample_code(5)));
-        assert_eq!(result(Manifest { parent: other.parent, ..block }, 9), None);
-        assert_eq!(result(Manifest { code: other.code, ..block }, 9), None);
-        assert_eq!(result(Manifest { code: None, ..block }, 9), None);
+        let (good, other) = (whole(&sample_code(4)), whole(&sample_code(5)));
+        let flawed = [
+            Whole { block: Manifest { parent: other.block.parent, ..good.block }, ..good.clone() },
+            Whole { code: other.code, ..good.clone() },
+            Whole { code: None, ..good.clone() },
+            Whole { data: Some(b"no body".into()), ..good.clone() },
+            Whole { data: None, ..good },
+        ];
+        assert_eq!(flawed.map(|it| result(&it, 9)), [None; 5]);
     }
 
     #[test]
     fn a_trap_makes_a_block_invalid_and_refused_memory_does_not() {
-        assert_eq!(result(block(&module("unreachable", "")), 9), None);
-        let greedy =
-            block(&module("(i64.extend_i32_s (memory.grow (i32.const 999)))", "(memory 1)"));
-        assert_eq!(
-            result(greedy, 9),
-            Some(State { code: greedy.code.unwrap(), value: -1 }.digest())
-        );
+        assert_eq!(result(&whole(&module("unreachable", "")), 9), None);
+        let greedy = module("(i64.extend_i32_s (memory.grow (i32.const 999)))", "(memory 1)");
+        let state = State { code: Content::of(&greedy).unwrap(), value: -1 };
+        assert_eq!(result(&whole(&greedy), 9), Some(state.digest()));
     }
 
     #[test]
@@ -205,6 +186,7 @@ mod tests {
     #[test]
     fn the_test_block_gives_its_result() {
         let block = Vm::default().test_block().unwrap();
-        assert_eq!(result(block.into(), 100), Some(block.result));
+        let whole = Whole { block: block.into(), data: None, code: None };
+        assert_eq!(result(&whole, 100), Some(block.result));
     }
 }

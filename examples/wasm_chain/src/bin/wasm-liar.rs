@@ -1,9 +1,11 @@
 //! For tests: signs a vouch or an objection without running the block, and sends it until the log has
 //! an answer. A node cannot be made to do that, since its lane signs no plain report.
+//!
+//! Without `--validator` it plays a producer that has a block logged and withholds its data.
 
 use anyhow::Context;
 use clap::Parser;
-use lattice::{Block, Digest};
+use lattice::{Block, Content, Digest, Manifest};
 use lattice_api::{
     client::Client,
     wire::{ErrorCode, Outcome},
@@ -30,7 +32,7 @@ struct Args {
     #[arg(long)]
     node: String,
     #[arg(long)]
-    validator: u16,
+    validator: Option<u16>,
     #[arg(long)]
     key: PathBuf,
     #[arg(long, default_value = "genesis.json")]
@@ -45,6 +47,8 @@ struct Args {
     salt: Digest,
     #[arg(long)]
     result: Digest,
+    #[arg(long)]
+    data: Option<PathBuf>,
     /// Call the block invalid
     #[arg(long)]
     object: bool,
@@ -62,13 +66,18 @@ fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let Args { node, validator, key, genesis, shard, slot, units, salt, result, object } =
+    let Args { node, validator, key, genesis, shard, slot, units, salt, result, data, object } =
         Args::parse();
     let (committee, client) = (Committee::new(read(&genesis)?)?, Client::new(&node));
-    let block = Block { shard, slot, units, salt, result }.reference();
+    let data = data.map(fs::read).transpose()?.and_then(|bytes| Content::of(&bytes));
+    let block = Manifest { data, ..Block { shard, slot, units, salt, result }.into() };
     let secret = Secret::from_seed(read::<KeyFile>(&key)?.secret);
+    let Some(validator) = validator else {
+        client.submit_block(&secret.sign(committee.id(), block)).await?;
+        return Ok(());
+    };
     let reading = if object { Reading { finding: Finding::Invalid, ..LIE } } else { LIE };
-    let lie = secret.sign(committee.id(), Report { validator, block, reading });
+    let lie = secret.sign(committee.id(), Report { validator, block: block.reference(), reading });
     loop {
         match client.submit_report(&lie).await {
             Ok(receipt) if receipt.status != Outcome::Pending => return Ok(()),

@@ -1,18 +1,18 @@
-//! Plays a shard's producer: fills a store, and prints the blocks for `run --blocks`.
+//! Plays a shard's producer: writes its blocks' bytes, and prints the blocks for `run --blocks`.
 
 use anyhow::{Context, Result, anyhow};
 use clap::Parser;
-use lattice::{Digest, Manifest, Parent};
+use lattice::{Content, Digest, Manifest, Parent};
 use serde_json::json;
-use std::path::PathBuf;
-use wasmtime_chain::{Body, Runtime, State, Store, sample_code};
+use std::{fs, path::PathBuf};
+use wasmtime_chain::{Body, Runtime, State, sample_code};
 
 const FIRST_FUNCTIONS: u32 = 20;
 
 #[derive(Parser)]
 struct Args {
     /// The folder for the blocks' data and code
-    store: PathBuf,
+    folder: PathBuf,
     #[arg(long, default_value_t = 0)]
     shard: u16,
     #[arg(long, default_value_t = 100)]
@@ -36,26 +36,40 @@ fn compile(code: &[u8]) -> Result<Runtime> {
 }
 
 fn main() -> Result<()> {
-    let Args { store, shard, blocks, calls, invalid_at, upgrade_at, functions } = Args::parse();
-    let (store, first) = (Store(store), sample_code(FIRST_FUNCTIONS));
-    let mut state = State { code: store.put_code(&first)?, value: shard.into() };
+    let Args { folder, shard, blocks, calls, invalid_at, upgrade_at, functions } = Args::parse();
+    fs::create_dir_all(&folder)?;
+    let file = |content: Content| folder.join(content.root.to_string());
+    let write = |bytes: &[u8]| -> Result<Content> {
+        let content = Content::of(bytes).context("there are no bytes")?;
+        Ok(fs::write(file(content), bytes).map(|()| content)?)
+    };
+    let first = sample_code(FIRST_FUNCTIONS);
+    let mut state = State { code: write(&first)?, value: shard.into() };
     let mut head = Parent { slot: 0, digest: Digest::default(), result: state.digest() };
     let mut runtime = compile(&first)?;
     for slot in 1..=blocks {
         let next_code = (upgrade_at == Some(slot)).then(|| sample_code(functions));
-        let upgrade = next_code.as_deref().map(|code| store.put_code(code)).transpose()?;
+        let upgrade = next_code.as_deref().map(write).transpose()?;
         let body = Body { state, input: calls + i64::from(slot), upgrade };
         let (value, units) =
             runtime.step(state.value, body.input).finish().map_err(|it| anyhow!(it))?;
-        let (salt, next) = (store.put_body(&body)?, body.next_state(value.context("it trapped")?));
-        let (parent, code) = (Some(head), Some(state.code));
-        let block = Manifest { shard, slot, units, salt, result: next.digest(), parent, code };
-        if invalid_at == Some(slot) {
-            let block = Manifest { result: Digest::default(), ..block };
-            println!("{}", json!({"block": block, "truth": "invalid"}));
+        let (data, code) = (write(&serde_json::to_vec(&body)?)?, state.code);
+        let (next, is_good) = (body.next_state(value.context("it trapped")?), invalid_at != Some(slot));
+        let block = Manifest {
+            shard,
+            slot,
+            units,
+            salt: Digest::default(),
+            result: if is_good { next.digest() } else { Digest::default() },
+            parent: Some(head),
+            data: Some(data),
+            code: Some(code),
+        };
+        let truth = if is_good { "good" } else { "invalid" };
+        println!("{}", json!({"block": block, "data": file(data), "code": file(code), "truth": truth}));
+        if !is_good {
             continue;
         }
-        println!("{}", json!({"block": block, "truth": "good"}));
         (state, head) = (next, block.as_parent());
         runtime = next_code.map_or(Ok(runtime), |code| compile(&code))?;
     }
