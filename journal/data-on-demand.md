@@ -1,6 +1,6 @@
 # Fetching a block's data on demand
 
-Date: 2027-01-08 · Kind: decision · Crate: execution · Status: stands
+Date: 2027-01-08 · Kind: decision · Crate: execution · Status: replaced
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A source that hung showed no fault
 
-Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
 
 **Found by** a tester (a model that wrote none of the code).
 

@@ -1,6 +1,6 @@
 # Second instances of a data source broke sources that 0.5.0 ran
 
-Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
 
 **Found by** a tester (a model that wrote none of the code), on four real nodes, with a source written from 0.5.0's manual.
 [An earlier fix](source-that-ended-its-node.md) had brought all six.

@@ -1,6 +1,6 @@
 # Four ways in which a data source failed all shards
 
-Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
 
 **Found by** two testers (models that wrote none of the code), on real nodes.
 

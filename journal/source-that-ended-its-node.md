@@ -1,6 +1,6 @@
 # One block's data ended every node
 
-Date: 2027-01-09 · Kind: decision · Crate: execution · Status: stands
+Date: 2027-01-09 · Kind: decision · Crate: execution · Status: replaced
 
 **Found by** a tester (a model that wrote none of the code), with a data source written from the manual.
 

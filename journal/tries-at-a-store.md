@@ -1,6 +1,6 @@
 # How a node spends its tries on a store
 
-Date: 2027-01-10 · Kind: decision · Crate: execution · Status: stands
+Date: 2027-01-10 · Kind: decision · Crate: execution · Status: replaced
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The wasm example gave up on sound producers
 
-Date: 2027-01-09 · Kind: bug · Crate: execution · Status: stands
+Date: 2027-01-09 · Kind: bug · Crate: execution · Status: replaced
 
 **Found by** two testers (models that wrote none of the code). Each got good blocks rejected as `unavailable`.
 

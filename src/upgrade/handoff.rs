@@ -69,7 +69,7 @@ pub fn genesis_of(checked: Digest, file: &Path) -> Option<Committee> {
     (*committee.id() == checked).then_some(committee)
 }
 
-/// The earlier program's are this one's children, and its data source may still hold locks and ports.
+/// The earlier program's are this one's children, and may still hold their memory.
 /// They lead process groups, unlike what a start script has left running.
 fn bury_workers() {
     let children = fs::read_to_string(format!("/proc/self/task/{}/children", getpid()));

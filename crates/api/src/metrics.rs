@@ -200,7 +200,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_lane_corrected_total", "Those whose ratio it corrected to reach the block's band.", whole(lane.corrected)),
         ("lattice_lane_fetched_total", "Blocks whose data was fetched.", whole(lane.fetched)),
         ("lattice_lane_fetch_seconds_total", "Time that those fetches took.", Some(seconds(lane.fetch_us))),
-        ("lattice_lane_fetch_errors_total", "Fetches that failed.", whole(lane.fetch_errors)),
+        ("lattice_lane_fetch_errors_total", "Times that data could not be handed to the executor.", whole(lane.fetch_errors)),
         ("lattice_lane_awaiting_data", "Duties whose data has not come.", whole(lane.awaiting_data)),
         ("lattice_lane_prepared_total", "Codes that were prepared.", whole(lane.prepared)),
         ("lattice_lane_prepare_seconds_total", "Time that all tries at preparing took.", Some(seconds(lane.prepare_us))),

@@ -33,7 +33,7 @@ fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         if from.is_dir() {
             copy_folder(&from, &to)?;
         } else if let Err(error) = fs::copy(&from, to)
-            // A chain's data source works on while its node is stopped.
+            // A chain's own process may work on in the executor's folder.
             && error.kind() != ErrorKind::NotFound
         {
             bail!("cannot copy {}: {error}", from.display());
