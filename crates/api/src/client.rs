@@ -5,8 +5,8 @@ mod pools;
 pub use pools::{TlsError, pool_for};
 
 use crate::{
-    hedging,
-    limits::HEAD_BYTES,
+    Load, BlockPart, hedging,
+    limits::{self, HEAD_BYTES},
     position::{HISTORY_HEADER, HistoryTag, UNNAMED},
     wire::{
         AlarmList, ErrorBody, ErrorCode, Event, HandoverPage, Health, MotionPage, OpenBlockList,
@@ -14,6 +14,7 @@ use crate::{
         Status, ValidatorDetail, ValidatorList, VerdictPage, VerdictSummary,
     },
 };
+use axum::body::Bytes;
 use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{
     StreamExt,
@@ -41,6 +42,8 @@ use tokio::time::Instant;
 pub const RETRY_GAP: Duration = Duration::from_millis(250);
 /// A node holds each for up to 5 s, which a few dead leaders in a row can outlast.
 const LEAST_TRIES: u32 = 3;
+/// For a request that carries a block's bytes, beside the time that those take.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(15);
 /// A dozen refusals that come at once, so that a proxy gets past several nodes that lag.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -214,6 +217,27 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let block = Signed { message: block.message.into(), signature: block.signature };
         self.json(self.post("/v1/blocks").json(&block)).await
+    }
+
+    /// [`Self::submit_block`] with the bytes that the block names. Once a node has answered with a receipt,
+    /// repeat the block alone, until a receipt says [`Receipt::lacks_bytes`].
+    pub async fn submit_block_with(
+        &self,
+        block: &Signed<Manifest>,
+        data: Option<Bytes>,
+        code: Option<Bytes>,
+    ) -> Result<Receipt, ClientError> {
+        let time = limits::time_to_send(data.iter().chain(&code).map(Bytes::len).sum());
+        let Some(load) = Load::of(data, code) else { return self.submit_block(block).await };
+        let request = load.attach(block, self.post("/v1/blocks"));
+        decode(self.send_once(request.timeout(ANSWER_PATIENCE + time)).await?).await
+    }
+
+    /// Unchecked: compare [`lattice_protocol::Content::of`] with what the block's statement names.
+    pub async fn block_bytes(&self, shard: u16, slot: u32, part: BlockPart) -> Result<Bytes, ClientError> {
+        let request = self.get(&format!("/v1/blocks/{shard}/{slot}/{}", part.name()));
+        let time = limits::time_to_send(lattice_protocol::MAX_CONTENT_BYTES);
+        Ok(self.send_once(request.timeout(ANSWER_PATIENCE + time)).await?.bytes().await?)
     }
 
     /// Returns once the answer is final, or as pending after a few seconds.
@@ -532,11 +556,13 @@ impl Client {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response, ClientError> {
-        let response = self.exchange(request).await?;
-        if response.status().is_success() {
-            return Ok(response);
-        }
-        Err(decode::<ErrorBody>(response).await?.into())
+        unless_refused(self.exchange(request).await?).await
+    }
+
+    /// For blocks' bytes, which would seem overdue whenever they are many.
+    async fn send_once(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        let request = request.build()?;
+        unless_refused(self.http.serving_bytes(request.url())?.execute(request).await?).await
     }
 
     async fn exchange(&self, request: RequestBuilder) -> Result<Response, ClientError> {
@@ -570,6 +596,13 @@ async fn opening_id(response: &mut Response, read: &mut Vec<u8>) -> Result<Strin
     let id = text.lines().next().and_then(|line| line.strip_prefix("id:"));
     let id = id.ok_or_else(|| ClientError::Unexpected("its stream opens without an id".into()))?;
     Ok(id.trim().to_owned())
+}
+
+async fn unless_refused(response: Response) -> Result<Response, ClientError> {
+    match response.status().is_success() {
+        true => Ok(response),
+        false => Err(decode::<ErrorBody>(response).await?.into()),
+    }
 }
 
 async fn decode<T: DeserializeOwned>(response: Response) -> Result<T, ClientError> {

@@ -4,6 +4,7 @@
 
 pub mod client;
 mod disputes;
+mod download;
 mod error;
 mod feed;
 mod first_sent;
@@ -17,6 +18,7 @@ pub mod limits;
 mod margin;
 pub mod metrics;
 mod overload;
+mod parcel;
 mod pauses;
 mod position;
 mod producer_keys;
@@ -33,9 +35,11 @@ mod ticker;
 pub mod wire;
 
 pub use disputes::{DisputeQuery, Found};
+pub use download::{BlockPart, Download};
 pub use hearing::hear_followers_without_a_seat;
 pub use history::{History, Proved};
 pub use lattice_node::Attendance;
+pub use parcel::{Load, Parcel};
 pub use routes::{
     CurrentQuery, closed_progress, closed_receipt,
     extract::{NoKeys, Path, Query, Submission},

@@ -12,6 +12,12 @@ pub const TESTIMONY_BYTES: usize = 256 << 10;
 /// For a request's head, counted from the previous answer, so it closes idle connections too.
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A block's bytes get [`BODY_TIMEOUT`], and must then keep up with this.
+pub const LEAST_BYTES_PER_SECOND: u32 = 128 << 10;
+/// For how long a refused block's bytes are taken and thrown away, so that its client gets to the answer.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a client waits for bytes that the node must get from other validators.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a client whose machine no longer acknowledges what it is sent.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a client that has stopped reading. Linux shows that one reads only once it has emptied its
@@ -76,6 +82,18 @@ pub const EVENT_STREAMS: Allowance = Allowance { capacity: 128, reserved_share: 
 pub const UNSENT_BYTES: Allowance = Allowance { capacity: 16 << 20, reserved_share: PAGE_BYTES };
 /// Smaller answers are bounded by the number of connections.
 pub const LARGE_ANSWER_BYTES: usize = 8 << 10;
+
+/// Blocks' bytes that are being received, stored or passed on.
+pub const UPLOADED_BYTES: Allowance = Allowance { capacity: 256 << 20, reserved_share: 8 << 20 };
+/// An address that has so many of one shard's must wait.
+pub const SHARD_UPLOADED_BYTES: usize = 32 << 20;
+/// Blocks' bytes that are being fetched for clients, or have yet to be read.
+pub const DOWNLOADED_BYTES: Allowance = Allowance { capacity: 128 << 20, reserved_share: 8 << 20 };
+
+/// At [`LEAST_BYTES_PER_SECOND`].
+pub fn time_to_send(bytes: usize) -> Duration {
+    Duration::from_secs(bytes as u64) / LEAST_BYTES_PER_SECOND
+}
 
 /// The limits in which a follower differs from a validator.
 #[derive(Clone, Copy, Debug)]

@@ -4,7 +4,7 @@
 use crate::{
     history::Proved,
     limits::{Capacity, MEASURE_TIMEOUT},
-    server::{Admission, BulkReader, Leases, Peer, Weight},
+    server::{Admission, BulkReader, Leases, Peer, Transfers, Weight},
     shards::Shards,
     ticker::{Ticker, ensure_moving},
     wire::{ErrorBody, ErrorCode, ShardEntry},
@@ -57,6 +57,7 @@ pub struct Shares {
     pub admission: Arc<Admission>,
     pub event_streams: Leases,
     waiting_reads: Leases,
+    pub(crate) transfers: Transfers,
     pub ticker: Ticker,
     pub shards: Shards,
     /// Reads the disk for scrapes, where a hang holds up nothing else.
@@ -69,6 +70,7 @@ impl Shares {
             admission: Arc::new(Admission::new(capacity)),
             event_streams: Leases::new(capacity.event_streams),
             waiting_reads: Leases::new(capacity.waiting_reads()),
+            transfers: Transfers::default(),
             ticker: Ticker::default(),
             shards: Shards::default(),
             measurer: BulkReader::default(),
@@ -79,7 +81,7 @@ impl Shares {
 impl Desk {
     /// [`Source::confirmation`] for a read. In a halt every poller would wait in vain, on a
     /// connection that others need for what is final.
-    pub(crate) async fn confirmation(&self, peer: Peer) -> Result<(), ErrorBody> {
+    pub async fn confirmation(&self, peer: Peer) -> Result<(), ErrorBody> {
         self.source.latest().ensure_growing()?;
         ensure_moving(&*self.source)?;
         let _place = self.shares.waiting_reads.lease(peer, 1).ok_or_else(|| {

@@ -11,6 +11,8 @@ pub struct Reply {
     own: Hint,
     hint: Option<Hint>,
     pub waits_for: Option<WaitsFor>,
+    #[serde(default)]
+    pub lacks_bytes: bool,
 }
 
 impl Reply {
@@ -22,7 +24,7 @@ impl Reply {
 
 impl From<Hint> for Reply {
     fn from(own: Hint) -> Self {
-        Self { own, hint: None, waits_for: None }
+        Self { own, hint: None, waits_for: None, lacks_bytes: false }
     }
 }
 

@@ -123,6 +123,14 @@ impl<'a> Route<'a> {
         Ok(Self { upstreams, via: [&passed[..], &[id]].concat().join(" "), dead_end })
     }
 
+    /// For a caller that asks one after the other.
+    pub fn each(
+        &self,
+        request: impl Fn(&Upstream) -> RequestBuilder,
+    ) -> Vec<(&'a Upstream, RequestBuilder)> {
+        self.upstreams.iter().map(|&it| (it, request(it).header(VIA, &self.via))).collect()
+    }
+
     /// Each upstream's answer, but for dead ends. Once one has spoken, another that has stopped is
     /// taken for silent. Beside an answer that `is_enough`, the other has [`HEARD_WITHIN`] in any case:
     /// a validator that hears its peers but cannot reach them stays current, and holds each request.
@@ -134,8 +142,7 @@ impl<'a> Route<'a> {
     ) -> Result<Vec<Result<T, Failure>>, ErrorBody> {
         let (asked_at, one_has_spoken) = (Instant::now(), AtomicBool::new(false));
         let (mut awaited, mut heard) = (FuturesUnordered::new(), BTreeMap::new());
-        for (rank, upstream) in self.upstreams.iter().enumerate() {
-            let request = request(upstream).header(VIA, &self.via);
+        for (rank, (upstream, request)) in self.each(request).into_iter().enumerate() {
             let answer = hear(upstream, request, place.clone(), &one_has_spoken);
             awaited.push(answer.map(move |answer| (rank, answer)));
         }

@@ -5,6 +5,7 @@
 //! the two for each upstream. Start reading at [`Follower`].
 
 mod agreement;
+mod block_bytes;
 mod certified;
 mod follower;
 mod forwarding;

@@ -1,7 +1,7 @@
 //! Bounds the requests that are under way for clients, and so their rate.
 //!
-//! A validator gives one address 384 connections and 2,000 points a second. These take up to 336
-//! and 1,344, which leaves the rest for the follower's polls, proofs and questions.
+//! A validator gives one address 384 connections and 2,000 points a second. These take up to 340
+//! and 1,664, which leaves the rest for the follower's polls, proofs and questions.
 
 use crate::timers::LEAST_FORWARDING;
 use lattice_api::{
@@ -25,6 +25,8 @@ pub enum Errand {
     Petition,
     /// A question, or something whose key is former, coming or false. Only a validator can tell which.
     Unsigned,
+    /// A request for a block's data or code.
+    Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,14 +58,15 @@ pub struct Places {
     spare: Leases,
     petitions: Leases,
     unsigned: Leases,
+    bytes: Leases,
     signers: Mutex<HashMap<Signer, Token>>,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        let [entries, spare, petitions, unsigned] = [224, 48, 32, 32]
+        let [entries, spare, petitions, unsigned, bytes] = [224, 48, 32, 32, 4]
             .map(|capacity| Leases::new(Allowance { capacity, reserved_share: 4 }));
-        Self { entries, spare, petitions, unsigned, signers: Mutex::default() }
+        Self { entries, spare, petitions, unsigned, bytes, signers: Mutex::default() }
     }
 }
 
@@ -72,6 +75,7 @@ impl Places {
         match errand {
             Errand::Petition => Some((self.petitions.lease(client, 1)?, None)),
             Errand::Unsigned => Some((self.unsigned.lease(client, 1)?, None)),
+            Errand::Bytes => Some((self.bytes.lease(client, 1)?, None)),
             Errand::Entry(signer) => {
                 let mut signers = self.signers.lock();
                 let token = signers.entry(signer).or_default();

@@ -15,10 +15,11 @@ use axum::{
     routing::{MethodRouter, post},
 };
 use lattice_api::{
-    NoKeys, Peer, Query, Source, Submission, closed_receipt,
+    Desk, NoKeys, Parcel, Peer, Query, Source, Submission, closed_receipt,
     wire::{ErrorBody, ErrorCode, Outcome, PetitionReceipt, Receipt, WaitsFor},
 };
-use lattice_protocol::{BlockRef, Digest, Entry, Petition, Signed};
+use lattice_protocol::{BlockRef, Digest, Entry, Petition, Report, Signed};
+use reqwest::RequestBuilder;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
@@ -42,12 +43,12 @@ async fn forward(
     follower: &Follower,
     (uri, via, Extension(client)): Sender,
     errand: Errand,
-    body: &(impl Serialize + Sync),
+    fill: impl Fn(RequestBuilder) -> RequestBuilder,
 ) -> Result<Reply, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
     let place = follower.places.take(client, errand)?;
     agreed(
-        &route.ask(Some(place), |upstream| upstream.post(uri.path()).json(body), |_| false).await?,
+        &route.ask(Some(place), |upstream| fill(upstream.post(uri.path())), |_| false).await?,
     )
 }
 
@@ -61,40 +62,61 @@ fn proved_receipt(follower: &Follower, entry: &Entry) -> Result<Option<Receipt>,
     }
 }
 
-pub fn entry<T>(
-    wrap: fn(Signed<T>) -> Entry,
-    block_of: fn(&T) -> BlockRef,
-) -> MethodRouter<Arc<Follower>>
-where
-    Signed<T>: Copy + Serialize + DeserializeOwned + Send + Sync + 'static,
-{
-    post(
-        async move |State(follower): State<Arc<Follower>>,
-                    sender: Sender,
-                    _: Query<NoKeys>,
-                    Submission(signed): Submission<Signed<T>>| {
-            let entry = wrap(signed);
-            let is_signed = follower.held().succession.current().verify_entry(&entry).is_ok();
-            if is_signed
-                && let Some(receipt) = proved_receipt(&follower, &entry)?.filter(|it| !it.uncertain)
-            {
-                return Ok(receipt.into_response());
-            }
-            // Only a validator knows former keys, and the reports that an undisputed verdict leaves out.
-            let errand = if is_signed { Errand::of(&entry) } else { Errand::Unsigned };
-            let reply = forward(&follower, sender, errand, &signed).await?;
-            let (hint, pending) = (reply.word(), Receipt::pending(block_of(&signed.message)));
-            if hint.is_none() {
-                return Ok(Receipt { waits_for: reply.waits_for, ..pending }.into_response());
-            }
-            Ok::<_, ErrorBody>(match proved_receipt(&follower, &entry)? {
-                Some(receipt) => {
-                    Receipt { hint: hint.filter(|_| receipt.uncertain), ..receipt }.into_response()
-                }
-                None => unproved(Receipt { waits_for: Some(WaitsFor::Proof), hint, ..pending }),
-            })
-        },
-    )
+pub async fn take_block(
+    State(follower): State<Arc<Follower>>,
+    Extension(desk): Extension<Desk>,
+    sender: Sender,
+    Parcel { block, unread }: Parcel,
+) -> Result<Response, ErrorBody> {
+    let client = sender.2.0;
+    let body = async |is_signed: bool| {
+        let load = match unread.filter(|_| is_signed) {
+            Some(unread) => Some(unread.receive(&desk, client).await?),
+            None => None,
+        };
+        Ok(move |request: RequestBuilder| match &load {
+            Some(load) => load.attach(&block, request),
+            None => request.json(&block),
+        })
+    };
+    take(&follower, sender, (Entry::Block(block), block.message.reference()), body).await
+}
+
+pub async fn take_report(
+    State(follower): State<Arc<Follower>>,
+    sender: Sender,
+    _: Query<NoKeys>,
+    Submission(report): Submission<Signed<Report>>,
+) -> Result<Response, ErrorBody> {
+    let body = async |_| Ok(|request: RequestBuilder| request.json(&report));
+    take(&follower, sender, (Entry::Report(report), report.message.block), body).await
+}
+
+/// `body` is called only if the entry is to be forwarded, and is told whether a key in force has signed it.
+async fn take<Fill: Fn(RequestBuilder) -> RequestBuilder>(
+    follower: &Follower,
+    sender: Sender,
+    (entry, block): (Entry, BlockRef),
+    body: impl AsyncFnOnce(bool) -> Result<Fill, ErrorBody>,
+) -> Result<Response, ErrorBody> {
+    let is_signed = follower.held().succession.current().verify_entry(&entry).is_ok();
+    if is_signed && let Some(receipt) = proved_receipt(follower, &entry)?.filter(|it| !it.uncertain) {
+        return Ok(receipt.into_response());
+    }
+    // Only a validator knows former keys, and the reports that an undisputed verdict leaves out.
+    let errand = if is_signed { Errand::of(&entry) } else { Errand::Unsigned };
+    let reply = forward(follower, sender, errand, body(is_signed).await?).await?;
+    let (hint, pending) = (reply.word(), Receipt::pending(block));
+    if hint.is_none() {
+        let Reply { waits_for, lacks_bytes, .. } = reply;
+        return Ok(Receipt { waits_for, lacks_bytes, ..pending }.into_response());
+    }
+    Ok(match proved_receipt(follower, &entry)? {
+        Some(receipt) => {
+            Receipt { hint: hint.filter(|_| receipt.uncertain), ..receipt }.into_response()
+        }
+        None => unproved(Receipt { waits_for: Some(WaitsFor::Proof), hint, ..pending }),
+    })
 }
 
 /// No proof shows that one is in the log, so each gets 202.
@@ -118,7 +140,7 @@ where
                     .verify_petitioner(&other)
                     .map_or(Errand::Unsigned, |()| Errand::Petition),
             };
-            let hint = forward(&follower, sender, errand, &signed).await?.word();
+            let hint = forward(&follower, sender, errand, |it| it.json(&signed)).await?.word();
             let (status, motion) = (Outcome::Pending, motion_of(&signed.message));
             Ok::<_, ErrorBody>(unproved(PetitionReceipt { status, motion, hint }))
         },

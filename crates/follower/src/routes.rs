@@ -2,11 +2,12 @@
 
 use crate::{
     agreement::{unanimous, unanswered},
+    block_bytes::get_block_bytes,
     follower::Follower,
     forwarding::{Among, Route, Via},
     horizon, metrics,
     places::Errand,
-    receipts::{Sender, entry, petition},
+    receipts::{Sender, petition, take_block, take_report},
 };
 use axum::{
     Extension, Json, Router,
@@ -22,7 +23,7 @@ use lattice_api::{
     no_such_path, proved_router,
     wire::{ErrorBody, ErrorCode, HealthReport, Progress, Status, Step},
 };
-use lattice_protocol::{Approval, Arrival, Entry, Manifest, Motion, Petition, Proposal, Report};
+use lattice_protocol::{Approval, Arrival, Motion, Petition, Proposal};
 use std::sync::Arc;
 
 const MOST_CONNECTIONS: u64 = 16_384;
@@ -50,13 +51,14 @@ pub fn capacity(descriptors: u64) -> Capacity {
 /// All of a follower's API, for [`lattice_api::serve_within`].
 pub fn router(follower: Arc<Follower>, capacity: Capacity) -> Router {
     let own = Router::new()
-        .route("/v1/blocks", entry(Entry::Block, Manifest::reference).get(unproved))
-        .route("/v1/reports", entry(Entry::Report, |it: &Report| it.block).get(unproved))
+        .route("/v1/blocks", post(take_block).get(unproved))
+        .route("/v1/reports", post(take_report).get(unproved))
         .route("/v1/motions", petition(Petition::Motion, Motion::id).get(unproved))
         .route("/v1/proposals", petition(Petition::from, |it: &Proposal| it.motion.id()))
         .route("/v1/approvals", petition(Petition::Approval, |it: &Approval| it.motion))
         .route("/v1/arrivals", petition(Petition::Arrival, |it: &Arrival| it.motion))
         .route("/v1/blocks/{shard}/{slot}", get(get_progress))
+        .route("/v1/blocks/{shard}/{slot}/{part}", get(get_block_bytes))
         .route("/v1/validators", get(unproved))
         .route("/v1/validators/{validator}", get(unproved))
         .route("/v1/alarms", get(unproved))

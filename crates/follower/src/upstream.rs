@@ -7,7 +7,7 @@ use crate::{
 use lattice_api::{
     client::{TlsError, pool_for, without_login},
     following::{Part, Stretch, StretchQuery, UpstreamState, UpstreamStatus},
-    limits::PAGE_BYTES,
+    limits::{BODY_BYTES, FETCH_TIMEOUT, PAGE_BYTES, time_to_send},
     wire::{ErrorBody, word},
 };
 use parking_lot::Mutex;
@@ -145,23 +145,34 @@ impl Upstream {
         query: StretchQuery,
         time: Duration,
     ) -> Result<T, Failure> {
-        let body = body(self.get("/v1/history").query(&query).timeout(time), SILENCE).await?;
+        let body = body(self.get("/v1/history").query(&query).timeout(time), SILENCE, ANSWER_BYTES).await?;
         postcard::from_bytes(&body).map_err(|_| Failure::Garbled)
     }
 }
 
 /// For a request that a validator may hold as long as a receipt.
 pub async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Failure> {
-    let body = body(request.timeout(RECEIPT_PATIENCE), RECEIPT_PATIENCE).await?;
+    let (http, request) = request.build_split();
+    let request = request?;
+    let sent = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
+    let patience = RECEIPT_PATIENCE + time_to_send(sent);
+    let request = RequestBuilder::from_parts(http, request).timeout(patience);
+    let body = body(request, patience, ANSWER_BYTES).await?;
     serde_json::from_slice(&body).map_err(|_| Failure::Garbled)
 }
 
-async fn body(request: RequestBuilder, patience: Duration) -> Result<Vec<u8>, Failure> {
+/// For a block's data or code of this length, which a validator may first have to fetch. Unchecked.
+pub async fn bytes(request: RequestBuilder, length: usize) -> Result<Vec<u8>, Failure> {
+    let patience = FETCH_TIMEOUT + HEARD_WITHIN;
+    body(request.timeout(patience + time_to_send(length)), patience, length.max(BODY_BYTES)).await
+}
+
+async fn body(request: RequestBuilder, patience: Duration, most_bytes: usize) -> Result<Vec<u8>, Failure> {
     let silent = |_| Failure::Silent(format!("it has been silent for {patience:?}"));
     let (mut response, mut body) =
         (timeout(patience, request.send()).await.map_err(silent)??, Vec::new());
     while let Some(chunk) = timeout(patience, response.chunk()).await.map_err(silent)?? {
-        if body.len() + chunk.len() > ANSWER_BYTES {
+        if body.len() + chunk.len() > most_bytes {
             return Err(Failure::Garbled);
         }
         body.extend_from_slice(&chunk);

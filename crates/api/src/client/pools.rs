@@ -33,19 +33,28 @@ pub fn pool_for(url: &str, builder: ClientBuilder) -> Result<Client, TlsError> {
 pub struct Pools {
     pub plain: Client,
     secure: Arc<OnceLock<Result<Client, TlsError>>>,
+    /// Plain and secure. The time for an answer would include that of sending, so they have none.
+    for_bytes: Arc<[OnceLock<Result<Client, TlsError>>; 2]>,
+}
+
+fn patient() -> ClientBuilder {
+    Client::builder().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(IDLE_TIMEOUT)
 }
 
 fn settings() -> ClientBuilder {
-    Client::builder()
-        .connect_timeout(CONNECT_TIMEOUT)
-        .read_timeout(READ_TIMEOUT)
-        .pool_idle_timeout(IDLE_TIMEOUT)
+    patient().read_timeout(READ_TIMEOUT)
 }
 
 impl Pools {
     pub fn new() -> Self {
         let plain = pool_for("http:", settings()).expect("rustls without roots loads nothing");
-        Self { plain, secure: Arc::default() }
+        Self { plain, secure: Arc::default(), for_bytes: Arc::default() }
+    }
+
+    /// For a request that carries a block's bytes, and has a time limit of its own.
+    pub fn serving_bytes(&self, url: &Url) -> Result<&Client, TlsError> {
+        let pool = &self.for_bytes[usize::from(url.scheme() == "https")];
+        pool.get_or_init(|| pool_for(url.as_str(), patient())).as_ref().map_err(TlsError::clone)
     }
 
     pub fn serving(&self, url: &Url) -> Result<&Client, TlsError> {

@@ -28,8 +28,13 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Submission<T> {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ErrorBody> {
         let (head, body) = request.into_parts();
-        let body = receive(head.uri.path(), body).await?;
-        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
+        Self::parse(&receive(head.uri.path(), body).await?)
+    }
+}
+
+impl<T: DeserializeOwned> Submission<T> {
+    pub(crate) fn parse(body: &[u8]) -> Result<Self, ErrorBody> {
+        let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         let axum::Json(value) = axum::Json::from_bytes(json)
             .map_err(|rejection| ErrorCode::BadRequest.because(rejection.body_text()))?;
         // Types that answers have too must let unknown keys pass there.

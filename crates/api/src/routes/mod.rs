@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI description that is generated from them.
 
 mod absence;
+mod block_bytes;
 mod changes;
 pub(crate) mod events;
 pub(crate) mod extract;
@@ -82,6 +83,7 @@ fn documented() -> OpenApiRouter<Api> {
         .routes(routes!(submit::submit_block, state::list_open_blocks))
         .routes(routes!(submit::submit_report, state::list_reports))
         .routes(routes!(state::get_progress))
+        .routes(routes!(block_bytes::get_block_bytes))
         .routes(routes!(state::list_validators))
         .routes(routes!(state::get_validator))
         .routes(routes!(state::list_alarms))

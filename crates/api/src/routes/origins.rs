@@ -3,6 +3,7 @@
 //! Other routes stay closed to them. Any page that an operator opens could otherwise read the state
 //! of a validator on loopback, and the addresses of its peers.
 
+use crate::BlockPart;
 use axum::{
     extract::Request,
     http::{HeaderName, Method, StatusCode, header},
@@ -19,7 +20,7 @@ fn is_open(method: &[u8], path: &str) -> bool {
             "/v1/verdicts" | "/v1/events" | "/v1/handovers" | "/v1/stakes" | "/v1/work"
             | "/v1/heads",
         ) => true,
-        (b"GET", _) => path.starts_with("/v1/verdicts/"),
+        (b"GET", _) => path.starts_with("/v1/verdicts/") || BlockPart::is_in(path),
         (b"POST", "/v1/blocks" | "/v1/reports") => true,
         _ => false,
     }

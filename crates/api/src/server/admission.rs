@@ -7,7 +7,9 @@ use super::{
     upload::receive,
 };
 use crate::{
+    download::{Accounted, BlockPart},
     limits::{self, Capacity},
+    parcel::BLOCK_HEADER,
     wire::{ErrorBody, ErrorCode},
 };
 use axum::{
@@ -85,6 +87,7 @@ fn cost(method: &Method, path: &str) -> u32 {
         "/v1/proofs" | "/v1/shards" => 20,
         _ if method == Method::POST => 1,
         "/health" | "/live" => 1,
+        _ if BlockPart::is_in(path) => 20,
         _ if path.starts_with("/v1/blocks/") => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
         "/v1/motions" | "/v1/handovers" | "/v1/stakes" | "/v1/work" | "/v1/heads"
@@ -190,7 +193,7 @@ impl Admission {
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
         let size = response.body().size_hint().lower() as usize;
-        if size <= limits::LARGE_ANSWER_BYTES {
+        if size <= limits::LARGE_ANSWER_BYTES || response.extensions().get::<Accounted>().is_some() {
             return Ok(response);
         }
         let lease = self.unsent.lease(peer, size).ok_or_else(|| {
@@ -212,7 +215,9 @@ pub async fn admit(
     let (head, mut body) = request.into_parts();
     let (method, path) = (&head.method, head.uri.path());
     admission.charge(peer, cost(method, path), path).await?;
-    if method == Method::POST {
+    // A block's bytes are read only once its signature has been checked.
+    let has_bytes = path == "/v1/blocks" && head.headers.contains_key(BLOCK_HEADER);
+    if method == Method::POST && !has_bytes {
         body = receive(path, body).await?.into();
     }
     let (is_health, weight) = (matches!(path, "/health" | "/live"), weight(method, path));

@@ -5,6 +5,7 @@ mod bulk;
 mod connections;
 mod hang_up;
 mod leases;
+mod transfers;
 mod turns;
 mod upload;
 
@@ -12,6 +13,7 @@ pub(crate) use admission::{Admission, Weight, admit};
 pub(crate) use bulk::BulkReader;
 pub(crate) use hang_up::HalfClose;
 pub use leases::{Lease, Leases, Peer};
+pub(crate) use transfers::Transfers;
 pub(crate) use upload::receive;
 
 use crate::limits::{self, Allowance};

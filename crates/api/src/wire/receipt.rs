@@ -30,6 +30,9 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub waits_for: Option<WaitsFor>,
+    /// Only with `pending`, and absent unless true: validators lack the block's bytes, so send them again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_bytes: bool,
     /// Only from a follower, and only where it cannot prove as much.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -38,8 +41,8 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn pending(block: BlockRef) -> Self {
-        let (conflicting, uncertain, waits_for, hint) = <_>::default();
-        Self { status: Outcome::Pending, block, conflicting, uncertain, waits_for, hint }
+        let (conflicting, uncertain, waits_for, lacks_bytes, hint) = <_>::default();
+        Self { status: Outcome::Pending, block, conflicting, uncertain, waits_for, lacks_bytes, hint }
     }
 }
 
@@ -88,6 +91,7 @@ pub enum ErrorCode {
     ValidatorsOnly,
     OtherHistory,
     DeadEnd,
+    NotKept,
 }
 
 impl ErrorCode {

@@ -1,0 +1,223 @@
+//! A block as a client posts it: alone as JSON, or in a header with its bytes as the body.
+//!
+//! The header lets a server check the signature and the length before it reads any of the bytes.
+
+use crate::{
+    limits::{self, BODY_TIMEOUT},
+    routes::extract::{Query, Submission},
+    server::Peer,
+    source::Desk,
+    wire::{ErrorBody, ErrorCode},
+};
+use axum::{
+    body::{Body, BodyDataStream, Bytes, HttpBody},
+    extract::{FromRequest, FromRequestParts, Request},
+    http::header::EXPECT,
+};
+use futures::StreamExt;
+use lattice_protocol::{Content, MAX_CONTENT_BYTES, Manifest, Signed};
+use reqwest::RequestBuilder;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout, timeout_at};
+use utoipa::{IntoParams, ToSchema};
+
+pub const BLOCK_HEADER: &str = "lattice-block";
+
+/// What the body holds. Data and code lie end to end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = BlockBody)]
+pub enum With {
+    #[default]
+    #[serde(rename = "data")]
+    Data,
+    #[serde(rename = "code")]
+    Code,
+    #[serde(rename = "data,code")]
+    Both,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WithQuery {
+    /// Beside the header `Lattice-Block`: what the body holds. The default is `data`.
+    #[param(inline, nullable = false)]
+    with: Option<With>,
+}
+
+pub struct Parcel {
+    pub block: Signed<Manifest>,
+    pub unread: Option<Unread>,
+}
+
+/// The bytes that come with a block.
+pub struct Unread {
+    shard: u16,
+    with: With,
+    /// Each with its name.
+    parts: Vec<(&'static str, Content)>,
+    body: Drained,
+}
+
+/// The same, once they have been checked.
+#[derive(Clone)]
+pub struct Load {
+    with: With,
+    bytes: Bytes,
+}
+
+/// If it is dropped unread, the rest is thrown away as it comes. Many clients read no answer before they
+/// have sent all, and would see a broken connection in place of the refusal.
+struct Drained(Option<BodyDataStream>, bool);
+
+impl Drained {
+    fn new(body: Body, waits_to_be_asked: bool) -> Self {
+        Self(Some(body.into_data_stream()), waits_to_be_asked)
+    }
+}
+
+impl Drop for Drained {
+    fn drop(&mut self) {
+        if let Self(Some(_), false) = self {
+            let mut rest = self.0.take().expect("it has just matched");
+            let drain = async move { while let Some(Ok(_)) = rest.next().await {} };
+            tokio::spawn(timeout(limits::DRAIN_TIMEOUT, drain));
+        }
+    }
+}
+
+fn bad(cause: impl std::fmt::Display) -> ErrorBody {
+    ErrorCode::BadRequest.because(cause)
+}
+
+impl With {
+    fn parts_of(self, block: &Manifest) -> Result<Vec<(&'static str, Content)>, ErrorBody> {
+        let all = [("data", block.data), ("code", block.code)];
+        let named = |&(name, content): &(&'static str, Option<Content>)| {
+            let cause = || bad(format!("the block names no {name}; `with` says what the body holds"));
+            content.map(|it| (name, it)).ok_or_else(cause)
+        };
+        let brought = match self {
+            Self::Data => &all[..1],
+            Self::Code => &all[1..],
+            Self::Both => &all[..],
+        };
+        brought.iter().map(named).collect()
+    }
+}
+
+impl<S: Send + Sync> FromRequest<S> for Parcel {
+    type Rejection = ErrorBody;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
+        let (mut head, body) = request.into_parts();
+        let query = Query::<WithQuery>::from_request_parts(&mut head, state).await;
+        let Some(header) = head.headers.get(BLOCK_HEADER) else {
+            if query?.0.with.is_some() {
+                return Err(bad("`with` needs the signed block in the header Lattice-Block"));
+            }
+            let Submission(block) =
+                Submission::from_request(Request::from_parts(head, body), state).await?;
+            return Ok(Self { block, unread: None });
+        };
+        let stated = body.size_hint().exact();
+        let body = Drained::new(body, head.headers.contains_key(EXPECT));
+        let with = query?.0.with.unwrap_or_default();
+        let Submission::<Signed<Manifest>>(block) = Submission::parse(header.as_bytes())
+            .map_err(|cause| bad(format!("in the header Lattice-Block: {cause}")))?;
+        let (shard, parts) = (block.message.shard, with.parts_of(&block.message)?);
+        if let Some((name, _)) = parts.iter().find(|(_, it)| it.bytes() > MAX_CONTENT_BYTES) {
+            return Err(ErrorCode::TooLarge.because(format!(
+                "the block's {name} is over {MAX_CONTENT_BYTES} bytes, which no network allows"
+            )));
+        }
+        let unread = Unread { shard, with, parts, body };
+        match stated.map(|it| it as usize).filter(|&it| it != unread.length()) {
+            Some(stated) => Err(unread.misfit(stated)),
+            None => Ok(Self { block, unread: Some(unread) }),
+        }
+    }
+}
+
+impl Unread {
+    fn length(&self) -> usize {
+        self.parts.iter().map(|(_, it)| it.bytes()).sum()
+    }
+
+    fn misfit(&self, length: usize) -> ErrorBody {
+        let names = Vec::from_iter(self.parts.iter().map(|(name, _)| *name)).join(" and ");
+        let named = self.length();
+        let (code, way) = match length > named {
+            true => (ErrorCode::TooLarge, "longer"),
+            false => (ErrorCode::BadRequest, "shorter"),
+        };
+        code.because(format!("the body is {way} than the {named} bytes of the block's {names}"))
+    }
+
+    /// Call it only for a block that is rightly signed.
+    pub async fn receive(mut self, desk: &Desk, client: Peer) -> Result<Load, ErrorBody> {
+        let lease = desk.shares.transfers.upload(client, self.shard, self.length())?;
+        self.body.1 = false;
+        // On the HTTP thread, where each chunk costs no change of threads.
+        let read = tokio::spawn(async move { (self.read().await, self, lease) });
+        let (bytes, Self { with, parts, .. }, lease) = read.await.map_err(ErrorBody::internal)?;
+        let (bytes, mut at) = (lease.cover(bytes?.into()), 0);
+        for (name, content) in parts {
+            let found = Content::of(&bytes[at..at + content.bytes()]).expect("it has a length");
+            if found != content {
+                let (found, named) = (found.root, content.root);
+                return Err(bad(format!(
+                    "the body's {name} has the root {found}, but the block names {named}"
+                )));
+            }
+            at += content.bytes();
+        }
+        Ok(Load { with, bytes })
+    }
+
+    async fn read(&mut self) -> Result<Vec<u8>, ErrorBody> {
+        let (began, length) = (Instant::now(), self.length());
+        let mut bytes = Vec::with_capacity(length);
+        while let Some(body) = &mut self.body.0 {
+            let deadline = began + BODY_TIMEOUT + limits::time_to_send(bytes.len());
+            let chunk = timeout_at(deadline, body.next()).await.map_err(|_| {
+                let least = limits::LEAST_BYTES_PER_SECOND;
+                ErrorCode::RequestTimeout
+                    .because(format!("the body came at under {least} bytes a second"))
+            })?;
+            match chunk.transpose().map_err(bad)? {
+                Some(chunk) if bytes.len() + chunk.len() > length => {
+                    return Err(self.misfit(length + 1));
+                }
+                Some(chunk) => bytes.extend_from_slice(&chunk),
+                None => self.body.0 = None,
+            }
+        }
+        if bytes.len() < length { Err(self.misfit(bytes.len())) } else { Ok(bytes) }
+    }
+}
+
+impl Load {
+    /// `None` if there is neither.
+    pub fn of(data: Option<Bytes>, code: Option<Bytes>) -> Option<Self> {
+        let (with, bytes) = match (data, code) {
+            (Some(data), Some(code)) => (With::Both, [data, code].concat().into()),
+            (Some(data), None) => (With::Data, data),
+            (None, code) => (With::Code, code?),
+        };
+        Some(Self { with, bytes })
+    }
+
+    /// For one that has been checked against this block.
+    pub(crate) fn parts(&self, block: &Manifest) -> Vec<(Content, Bytes)> {
+        let mut rest = self.bytes.clone();
+        let parts = self.with.parts_of(block).into_iter().flatten();
+        parts.map(|(_, content)| (content, rest.split_to(content.bytes()))).collect()
+    }
+
+    /// Fills in a `POST /v1/blocks`.
+    pub fn attach(&self, block: &Signed<Manifest>, request: RequestBuilder) -> RequestBuilder {
+        let block = serde_json::to_string(block).expect("its keys are strings");
+        request.header(BLOCK_HEADER, block).query(&[("with", self.with)]).body(self.bytes.clone())
+    }
+}

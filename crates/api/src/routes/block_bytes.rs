@@ -1,0 +1,139 @@
+//! A block's data and code, on their way in at a validator's door and out to a client.
+
+use super::{
+    extract::{NoKeys, Path, Query},
+    receipts::confirmed,
+    submit::{authenticate, receipt},
+};
+use crate::{
+    download::{BlockPart, Download},
+    limits::FETCH_TIMEOUT,
+    parcel::Parcel,
+    server::Peer,
+    source::Desk,
+    state::Api,
+    wire::{ErrorBody, ErrorCode},
+};
+use axum::{
+    Extension,
+    extract::{FromRef, State},
+    http::HeaderMap,
+    response::Response,
+};
+use lattice_carrier::{Folder, Key, Purpose};
+use lattice_ledger::{Admissibility, Ledger, Refusal};
+use lattice_protocol::{Entry, Manifest, Signed};
+use tokio::time::timeout;
+
+/// Keeps and spreads the bytes that come with a block, if the log has or may take that block.
+pub async fn take(api: &Api, client: Peer, Parcel { block, unread }: Parcel) -> Result<(), ErrorBody> {
+    let (shard, folder) = (block.message.shard, api.node.archive().blocks());
+    let Some(unread) = unread else {
+        // The block may wait at the door for longer than bytes stay that nothing names.
+        if block.message.contents().next().is_some() && are_wanted(api, block) == Ok(true) {
+            block.message.contents().for_each(|content| _ = folder.renew(&(shard, content)));
+        }
+        return Ok(());
+    };
+    if !confirmed(api, async |_| are_wanted(api, block)).await? {
+        return Ok(());
+    }
+    let load = unread.receive(&Desk::from_ref(api), client).await?;
+    for (content, bytes) in load.parts(&block.message) {
+        let key = Key { shard, content };
+        // First, since the block's wait has begun. And a copy, which leaves the client's room free.
+        api.node.carrier().spread(key, bytes.to_vec().into());
+        lattice_node::Keeping::of(api.node.archive()).write(key, bytes).await.map_err(|cause| {
+            tracing::error!(shard, %cause, "cannot write a block's bytes to the folder `blocks`");
+            ErrorCode::Busy.because("this node cannot store the block's bytes; try another")
+        })?;
+    }
+    Ok(())
+}
+
+/// False if the block's receipt does not depend on them.
+fn are_wanted(api: &Api, signed: Signed<Manifest>) -> Result<bool, ErrorBody> {
+    let (history, entry, block) = (api.growing_history()?, Entry::Block(signed), signed.message);
+    let (ledger, Manifest { shard, slot, .. }) = (history.ledger(), block);
+    let standing = ledger.admissibility(&entry);
+    if standing == Admissibility::Repeat {
+        return Ok(undecided(ledger, shard, slot).is_some() && authenticate(&history, &entry).is_ok());
+    } else if !standing.may_count() && history.find(shard, slot)?.is_some() {
+        return Ok(false);
+    }
+    authenticate(&history, &entry)?;
+    let refusal = match standing.may_count() {
+        true => ledger.is_over_quota(shard).then(|| Refusal::ShardOverQuota.into()),
+        false => Some(standing),
+    };
+    if refusal.is_some() {
+        return receipt(block.reference(), refusal).map(|_| false);
+    }
+    if api.node.archive().blocks().loose_bytes(shard) > ledger.data_rules().burst_bytes() {
+        return Err(ErrorCode::Busy.because(format!(
+            "this node holds a minute of shard {shard}'s quota in bytes of blocks that were rejected or are not in the log; try again later"
+        )));
+    }
+    Ok(true)
+}
+
+fn undecided(ledger: &Ledger, shard: u16, slot: u32) -> Option<Manifest> {
+    ledger.undecided_line(shard, slot).next().copied()
+}
+
+/// Whether only the producer can end the block's wait.
+pub fn are_lacking(api: &Api, ledger: &Ledger, block: &Manifest) -> bool {
+    let open = ledger.open_block(block.shard, block.slot);
+    let is_held = |content| api.node.archive().blocks().has(&(block.shard, content));
+    open.is_some_and(|it| it.waits_for_data()) && !block.contents().all(is_held)
+}
+
+/// A block's data or code
+///
+/// The node gets the bytes from other validators if need be, and checks them. It serves them while the
+/// block is open, and for `kept_s` after its acceptance.
+#[utoipa::path(get, path = "/v1/blocks/{shard}/{slot}/{part}", tag = "verdicts",
+    params(("shard" = u16, Path), ("slot" = u32, Path), ("part" = inline(BlockPart), Path)),
+    responses(
+        (status = 200, description = "The bytes. `ETag` is their root", body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 304, description = "`If-None-Match` has their root"),
+        (status = 404, description = "`not-found`: there is no such block, or it names no such part. From a follower, `not-final` until the verdict", body = ErrorBody),
+        (status = 410, description = "`not-kept`: the block was rejected, or its time is over", body = ErrorBody),
+    ),
+)]
+pub async fn get_block_bytes(
+    State(api): State<Api>,
+    (Extension(client), request): (Extension<Peer>, HeaderMap),
+    Path((shard, slot, part)): Path<(u16, u32, BlockPart)>,
+    _: Query<NoKeys>,
+) -> Result<Response, ErrorBody> {
+    let download = find(&api, shard, slot, part)?;
+    let key = Key { shard, content: download.content };
+    let fetch = async {
+        let bytes = timeout(FETCH_TIMEOUT, api.node.carrier().fetch(key, Purpose::Client)).await;
+        bytes.ok().flatten().ok_or_else(|| {
+            let part = part.name();
+            ErrorCode::Busy.because(format!("no validator has given this node the block's {part}"))
+        })
+    };
+    download.answer((&Desk::from_ref(&api), client, &request), fetch).await
+}
+
+fn find(api: &Api, shard: u16, slot: u32, part: BlockPart) -> Result<Download, ErrorBody> {
+    let history = api.history()?;
+    let ledger = history.ledger();
+    if let Some(block) = undecided(ledger, shard, slot) {
+        return Download::of_undecided(block, part);
+    }
+    let verdict = history.find(shard, slot)?.ok_or_else(|| {
+        ErrorCode::NotFound.because(format!("shard {shard}, slot {slot}: no block is in the log"))
+    })?;
+    let download = Download::of_verdict(&verdict, part)?;
+    // Later blocks may have named the same code.
+    let is_kept = ledger.now_us() <= ledger.kept_until_us(verdict.closed_us)
+        || api.node.archive().blocks().has(&(shard, download.content));
+    is_kept.then_some(download).ok_or_else(|| {
+        let kept_s = ledger.data_rules().kept_s;
+        ErrorCode::NotKept.because(format!("validators keep a block's bytes for {kept_s} s"))
+    })
+}

@@ -1,0 +1,79 @@
+//! The store's folder of blocks' bytes, as the carrier and the door use it, and its upkeep.
+
+use crate::Handle;
+use bytes::Bytes;
+use lattice_carrier::{Folder, Key, Later};
+use lattice_store::{Archive, BlockFolder, Outlook};
+use std::{io, sync::Arc};
+use tokio::sync::oneshot;
+
+/// In log time. Each round looks at every file's entry.
+const ROUNDS_APART_US: u64 = 2_000_000;
+
+pub struct Keeping(Arc<BlockFolder>);
+
+impl Keeping {
+    pub fn of(archive: &Archive) -> Self {
+        Self(archive.blocks().clone())
+    }
+
+    /// `None` only if the process is ending.
+    fn later<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&BlockFolder) -> T + Send + 'static,
+    ) -> impl Future<Output = Option<T>> + Send + 'static {
+        let (done, outcome) = oneshot::channel();
+        self.0.in_background(|folder| _ = done.send(job(folder)));
+        async { outcome.await.ok() }
+    }
+}
+
+impl Folder for Keeping {
+    fn has(&self, key: &Key) -> bool {
+        self.0.has(&(key.shard, key.content))
+    }
+
+    fn read(&self, Key { shard, content }: Key) -> Later<Option<Bytes>> {
+        let read = self.later(move |folder| folder.read(&(shard, content)));
+        Box::pin(async { read.await.flatten() })
+    }
+
+    fn write(&self, Key { shard, content }: Key, bytes: Bytes) -> Later<io::Result<()>> {
+        let write = self.later(move |folder| folder.write(&(shard, content), &bytes));
+        Box::pin(async { write.await.unwrap_or(Err(io::ErrorKind::Interrupted.into())) })
+    }
+}
+
+/// Frees the bytes that nothing keeps, in the background.
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    swept_us: Option<u64>,
+}
+
+impl Sweeper {
+    /// Call it often. A node that is catching up does not know which blocks are open, and frees nothing.
+    pub fn tend(&mut self, node: &Handle) {
+        let (archive, ledger) = (node.archive().clone(), node.settled().ledger.clone());
+        let now_us = ledger.now_us();
+        if self.swept_us.is_some_and(|it| it.abs_diff(now_us) < ROUNDS_APART_US) || !node.is_ready() {
+            return;
+        }
+        self.swept_us = Some(now_us);
+        if archive.blocks().skip_if_empty(ledger.verdict_count()) {
+            return;
+        }
+        node.archive().blocks().in_background(move |folder| {
+            let named = ledger.undecided_blocks().flat_map(|it| it.contents().map(|c| (it.shard, c)));
+            let outlook = Outlook {
+                now_us,
+                verdict_count: ledger.verdict_count(),
+                undecided: named.collect(),
+                kept_until_us: &|closed_us| ledger.kept_until_us(closed_us),
+                verdict: &|sequence| archive.get(sequence).ok().flatten(),
+            };
+            if let Err(cause) = folder.tend(&outlook) {
+                tracing::error!(%cause, "cannot rename or delete files in the folder `blocks`");
+            }
+        });
+    }
+}
