@@ -6,7 +6,7 @@
 
 use crate::{
     Limiter,
-    allowance::{PEER_ALLOWANCE, RELAY_ALLOWANCE},
+    allowance::{BULK_ALLOWANCE, PEER_ALLOWANCE, RELAY_ALLOWANCE},
     timers::{PROVEN_RUN_IS_OVER_AFTER, SECOND},
 };
 use tokio::time::Instant;
@@ -29,6 +29,14 @@ pub enum Age {
     /// Sent since its run was proven.
     Current,
     Doubted,
+}
+
+/// The allowance that pays for a current datagram.
+#[derive(Clone, Copy)]
+pub enum Account {
+    Own,
+    Relayed,
+    Bulk,
 }
 
 /// The latest serials seen of one run.
@@ -86,6 +94,7 @@ pub struct Admission {
     trust_regained: Option<Instant>,
     spent: Limiter,
     relayed: Limiter,
+    bulk: Limiter,
 }
 
 impl Admission {
@@ -121,10 +130,9 @@ impl Admission {
     }
 
     /// Pays for a datagram and remembers it. False if there is nothing left to pay with.
-    pub fn admit(&mut self, serial: u64, age: Age, is_for_relay: bool, now: Instant) -> bool {
+    pub fn admit(&mut self, serial: u64, age: Age, account: Account, now: Instant) -> bool {
         let is_paid = match age {
-            Age::Current if is_for_relay => self.relayed.admit(1, RELAY_ALLOWANCE, now),
-            Age::Current => self.spend(1, now),
+            Age::Current => self.spend(account, 1, now),
             Age::Doubted => self.spend_trust(now),
         };
         if !is_paid {
@@ -141,8 +149,12 @@ impl Admission {
         true
     }
 
-    pub fn spend(&mut self, datagrams: u32, now: Instant) -> bool {
-        self.spent.admit(datagrams, PEER_ALLOWANCE, now)
+    pub fn spend(&mut self, account: Account, datagrams: u32, now: Instant) -> bool {
+        match account {
+            Account::Own => self.spent.admit(datagrams, PEER_ALLOWANCE, now),
+            Account::Relayed => self.relayed.admit(datagrams, RELAY_ALLOWANCE, now),
+            Account::Bulk => self.bulk.admit(datagrams, BULK_ALLOWANCE, now),
+        }
     }
 
     pub fn is_proof_due(&self) -> bool {

@@ -7,6 +7,8 @@ use lattice_protocol::ValidatorId;
 pub const PEER_ALLOWANCE: Limit = Limit::per_second(4000);
 /// What it may have relayed. The two are apart, so that detours never crowd out direct messages.
 pub const RELAY_ALLOWANCE: Limit = Limit::per_second(RELAYED_A_SECOND);
+/// What it may send of blocks' data, which is apart too.
+pub const BULK_ALLOWANCE: Limit = Limit::per_second(16_000);
 /// How many of its stamps, knocks and questions are answered.
 pub const ECHO_ALLOWANCE: Limit = Limit::per_second(50);
 
@@ -15,6 +17,12 @@ const RELAYED_A_SECOND: u32 = 8000;
 const COMMON_HALF: Limit = Limit::per_second(RELAYED_A_SECOND / 2);
 
 impl Link {
+    /// Blocks' data leaves half of the common half to the log.
+    pub(crate) fn relays_have_room_for_bulk(&self, relays: &[ValidatorId]) -> bool {
+        let room = |relay| self.peers[usize::from(relay)].carried.room(COMMON_HALF, self.now);
+        relays.iter().all(|&relay| room(relay) > COMMON_HALF.at_once / 2.0)
+    }
+
     /// Whether one more datagram may go to `peer` through `relays`. Liars can draw large answers
     /// through a relay of their choice, so half of our allowance there is shared out: all liars
     /// together, being under a third, cannot use it up.

@@ -24,6 +24,7 @@ const PLACE_BYTES: usize = 8;
 const FRAGMENT: u8 = 0;
 const CONTROL: u8 = 1;
 const FORWARD: u8 = 2;
+const BULK: u8 = 3;
 
 /// Each relay takes an envelope that names the next hop, and a place in the list of relays.
 pub const fn payload_bytes(relays: usize) -> usize {
@@ -113,6 +114,8 @@ pub enum Control {
 
 pub enum Body<'a> {
     Fragment(Place, &'a [u8]),
+    /// Of blocks' data. Those past the count are spares.
+    Bulk(Place, &'a [u8]),
     Control(Control),
 }
 
@@ -124,12 +127,16 @@ pub enum Content<'a> {
 }
 
 pub fn write_delivery(stamp: u32, relays: &[ValidatorId], body: &Body, out: &mut Vec<u8>) {
-    out.push(if matches!(body, Body::Fragment(..)) { FRAGMENT } else { CONTROL });
+    out.push(match body {
+        Body::Fragment(..) => FRAGMENT,
+        Body::Bulk(..) => BULK,
+        Body::Control(_) => CONTROL,
+    });
     out.extend(stamp.to_be_bytes());
     out.push(relays.len() as u8);
     out.extend(relays.iter().flat_map(|relay| relay.to_be_bytes()));
     match body {
-        Body::Fragment(place, payload) => {
+        Body::Fragment(place, payload) | Body::Bulk(place, payload) => {
             out.extend(place.id.to_be_bytes());
             out.extend(place.index.to_be_bytes());
             out.extend(place.count.to_be_bytes());
@@ -161,10 +168,11 @@ fn read_content(bytes: &[u8]) -> Option<Content<'_>> {
     let (&[s0, s1, s2, s3, relay_count], rest) = rest.split_first_chunk()?;
     let (relays, rest) = rest.split_at_checked(2 * usize::from(relay_count))?;
     let body = match kind {
-        FRAGMENT => {
+        FRAGMENT | BULK => {
             let (&[a, b, c, d, i0, i1, c0, c1], payload) = rest.split_first_chunk()?;
             let (index, count) = (u16::from_be_bytes([i0, i1]), u16::from_be_bytes([c0, c1]));
-            Body::Fragment(Place { id: u32::from_be_bytes([a, b, c, d]), index, count }, payload)
+            let body = if kind == BULK { Body::Bulk } else { Body::Fragment };
+            body(Place { id: u32::from_be_bytes([a, b, c, d]), index, count }, payload)
         }
         CONTROL => Body::Control(postcard::from_bytes(rest).ok()?),
         _ => return None,

@@ -7,6 +7,7 @@
 mod addresses;
 mod admission;
 mod allowance;
+mod bulk;
 mod clocks;
 mod descriptors;
 #[cfg(test)]
@@ -34,6 +35,7 @@ mod train;
 mod uplink;
 mod whereabouts;
 
+pub use bulk::{Arrival, Bulk, MAX_BULK_BYTES};
 pub use descriptors::raise_descriptors;
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};
 pub use limiter::{Limit, Limiter};
@@ -44,7 +46,7 @@ pub use routes::Attendance;
 pub use socket::{Socket, UdpSocket};
 
 use crate::timers::{CHECK_EVERY, ERA_SHOWN_FOR, REFUSALS_APART, SHUNNED_FOR};
-use admission::{Admission, Age};
+use admission::{Account, Admission, Age};
 use allowance::ECHO_ALLOWANCE;
 use bytes::Bytes;
 use frame::{Body, Content, Control, Key, MAX_RELAYS, Origin, Place, payload_bytes};
@@ -88,7 +90,7 @@ pub struct Traffic {
 enum Purpose {
     Message(Priority),
     /// Of the message with this id.
-    Repair(u32),
+    Repair(u32, Priority),
 }
 
 #[derive(Default)]
@@ -98,6 +100,8 @@ struct Peer {
     admission: Admission,
     datagrams_sent: u64,
     echoes: Limiter,
+    /// Its messages of blocks' data that needed their spares.
+    restorations: Limiter,
     /// Our datagrams that went to it through relays, and those that went through it.
     detoured: Limiter,
     carried: Limiter,
@@ -126,6 +130,7 @@ pub struct Link {
     next_id: u32,
     reassembly: Reassembly,
     kept: Kept,
+    freight: bulk::Freight,
     pacer: Pacer,
     uplink: Uplink,
     /// The doubted runs that have had an echo since the last tick.
@@ -164,6 +169,7 @@ impl Link {
             next_id: run,
             reassembly: Reassembly::default(),
             kept: Kept::default(),
+            freight: <_>::default(),
             pacer: Pacer::new(sounding::FIRST_RATE),
             uplink: Uplink::new(run.into()),
             echoed: BTreeSet::new(),
@@ -188,7 +194,7 @@ impl Link {
         }
         self.whereabouts.enter(&self.committee, &committee);
         (self.committee, self.secret) = (committee, secret);
-        (self.reassembly, self.kept) = <_>::default();
+        (self.reassembly, self.kept, self.freight) = <_>::default();
         self.unreadable.retain(|&peer| self.committee.seats().contains(peer));
         self.tell_addresses(socket);
     }
@@ -339,6 +345,9 @@ impl Link {
             Content::Delivery { body: Body::Fragment(place, payload), .. } => {
                 return Some((peer, self.reassembly.add(peer, place, payload, now)?));
             }
+            Content::Delivery { body: Body::Bulk(place, payload), .. } => {
+                self.on_bulk(peer, place, payload)
+            }
             Content::Delivery { body: Body::Control(control), relays, .. } => {
                 self.on_control(peer, control, relays.is_empty(), socket);
             }
@@ -380,10 +389,13 @@ impl Link {
         self.pacer.release(now, socket);
         self.echoed.clear();
         self.kept.expire(now);
+        self.freight.kept.expire(now);
         self.loss.expire(now);
         self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
-        for Repair { peer, id, missing } in self.reassembly.repairs(round_trip, now) {
+        let mut repairs = self.reassembly.repairs(round_trip, now);
+        repairs.extend(self.freight.reassembly.repairs(round_trip, now));
+        for Repair { peer, id, missing } in repairs {
             let seen = self.peers[usize::from(peer)].admission.highest_serial();
             let route = self.routes.choose(peer, now);
             self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
@@ -436,8 +448,12 @@ impl Link {
             }
         }
         let age = peer.admission.age(serial)?;
-        let is_for_relay = matches!(content, Content::Forward { .. });
-        let is_admitted = peer.admission.admit(serial, age, is_for_relay, now);
+        let account = match content {
+            Content::Forward { .. } => Account::Relayed,
+            Content::Delivery { body: Body::Bulk(..), .. } => Account::Bulk,
+            Content::Delivery { .. } => Account::Own,
+        };
+        let is_admitted = peer.admission.admit(serial, age, account, now);
         if matches!(&content, Content::Delivery { relays, .. } if !relays.is_empty())
             && peer.missed.take_if(|missed| *missed == serial).is_some()
         {
@@ -487,6 +503,12 @@ impl Link {
             Content::Delivery { relays, .. } if !is_path(relays) => false,
             Content::Delivery { body: Body::Fragment(place, _), .. } => {
                 place.index < place.count && place.count <= MAX_FRAGMENTS
+            }
+            Content::Delivery {
+                body: Body::Bulk(Place { index, count, .. }, _), relays, ..
+            } => {
+                (1..=bulk::most_fragments(relays.len())).contains(count)
+                    && *index < count + bulk::spares_for(*count)
             }
             Content::Delivery {
                 body: Body::Control(Control::Echo { relays, .. }), stamp, ..
@@ -576,30 +598,43 @@ impl Link {
         missing: &Signers,
         socket: &mut dyn Socket,
     ) {
-        let Some((message, sending)) = self.kept.find(id, peer) else { return };
-        if self.pacer.is_repairing(peer, id) {
+        let is_bulk = self.freight.kept.find(id, peer).is_some();
+        let priority = if is_bulk { Priority::Bulk } else { Priority::Asked };
+        let Some((message, sending)) = self.kept(is_bulk).find(id, peer) else { return };
+        if self.pacer.is_repairing(peer, id, priority) {
             return;
         }
+        let (purpose, now) = (Purpose::Repair(id, priority), self.now);
+        let as_sent = |body| match body {
+            Body::Fragment(place, payload) if is_bulk => Body::Bulk(place, payload),
+            body => body,
+        };
         let count = missing.count();
         let route = self.routes.choose(peer, self.now);
         if seen < sending.last_serial {
             self.uplink.note_loss(peer, 0.0);
             let last = missing.iter().last().filter(|_| sending.is_fresh);
             let probe = fragments(id, &message, sending.size, last.into_iter()).next();
-            let probe = probe.unwrap_or(Body::Control(Control::Ping));
-            self.kept.resent(id, peer, sending.probed(), self.now);
-            return self.transmit(peer, &route, Purpose::Repair(id), [probe], socket);
+            let probe = probe.map_or(Body::Control(Control::Ping), as_sent);
+            self.kept(is_bulk).resent(id, peer, sending.probed(), now);
+            return self.transmit(peer, &route, purpose, [probe], socket);
         }
         self.uplink.note_loss(peer, (count * sending.size) as f64 / message.len() as f64);
         self.loss.note_loser(peer, self.now);
         self.note_vain_repairs(peer, sending.vain_repairs(count));
         let indexes =
             Vec::from_iter(missing.iter()).repeat(if count <= REPAIRED_TWICE { 2 } else { 1 });
-        if self.peers[usize::from(peer)].admission.spend(indexes.len() as u32, self.now) {
+        let account = if is_bulk { Account::Bulk } else { Account::Own };
+        if self.peers[usize::from(peer)].admission.spend(account, indexes.len() as u32, now) {
             let fragments = fragments(id, &message, sending.size, indexes.into_iter());
-            self.transmit(peer, &route, Purpose::Repair(id), fragments, socket);
-            self.kept.resent(id, peer, sending.resent(count, self.last_serial(peer)), self.now);
+            self.transmit(peer, &route, purpose, fragments.map(as_sent), socket);
+            let sending = sending.resent(count, self.last_serial(peer));
+            self.kept(is_bulk).resent(id, peer, sending, now);
         }
+    }
+
+    fn kept(&mut self, is_bulk: bool) -> &mut Kept {
+        if is_bulk { &mut self.freight.kept } else { &mut self.kept }
     }
 
     fn say(&mut self, peer: ValidatorId, route: &Route, what: Control, socket: &mut dyn Socket) {
@@ -619,7 +654,7 @@ impl Link {
         let first_hop = route.relays.first().copied().unwrap_or(peer);
         let (priority, repairs) = match purpose {
             Purpose::Message(priority) => (priority, None),
-            Purpose::Repair(id) => (Priority::Asked, Some(id)),
+            Purpose::Repair(id, priority) => (priority, Some(id)),
         };
         let mut flush = |link: &mut Self, burst: Vec<u8>| {
             let parcel = Parcel { repairs, ..Parcel::new(Destination::Seat(first_hop), burst) };

@@ -5,6 +5,7 @@
 use crate::{
     Limit, Limiter, Link, Socket,
     queue::{Destination, Parcel, Party, Queue},
+    sounding::FIRST_RATE,
     timers::{HISTORY_QUEUED_FOR, QUEUED_FOR, RELEASES_APART, SENT_AT_ONCE},
 };
 use lattice_protocol::ValidatorId;
@@ -30,6 +31,8 @@ pub enum Priority {
     Asked,
     /// What a peer has asked for and can wait for. Peers take turns.
     History,
+    /// Blocks' data. Peers take turns.
+    Bulk,
 }
 
 pub struct Pacer {
@@ -37,7 +40,7 @@ pub struct Pacer {
     pub rate: f64,
     sent: Limiter,
     /// By priority.
-    queues: [Queue; 3],
+    queues: [Queue; 4],
     /// The most that has waited or had only just left, since this was last taken.
     pub largest_burst: usize,
     /// When a release last ended in the middle of a train.
@@ -55,7 +58,7 @@ impl Pacer {
     pub fn push(&mut self, parcel: Parcel, priority: Priority, party: Party, now: Instant) {
         let (party, longest) = match priority {
             Priority::Own => (None, QUEUED_FOR),
-            Priority::Asked => (party, QUEUED_FOR),
+            Priority::Asked | Priority::Bulk => (party, QUEUED_FOR),
             Priority::History => (party, HISTORY_QUEUED_FOR),
         };
         let most = (self.bytes_in(longest) as usize).clamp(LEAST_QUEUE_BYTES, MOST_QUEUE_BYTES);
@@ -89,12 +92,22 @@ impl Pacer {
 
     /// How long it takes until all of [`Priority::Own`] has left.
     pub fn backlog(&self) -> Duration {
-        Duration::from_secs_f64(self.queues[Priority::Own as usize].cost() as f64 / self.rate)
+        self.delay_of(Priority::Own)
+    }
+
+    /// How much of the uplink's time waits at one priority.
+    pub fn delay_of(&self, priority: Priority) -> Duration {
+        Duration::from_secs_f64(self.queues[priority as usize].cost() as f64 / self.rate)
+    }
+
+    /// Counts as a burst that would take so long on an ordinary line.
+    pub fn note_demand(&mut self, time: Duration) {
+        self.largest_burst = self.largest_burst.max((FIRST_RATE * time.as_secs_f64()) as usize);
     }
 
     /// Whether fragments that `peer` has asked for again have yet to leave.
-    pub fn is_repairing(&self, peer: ValidatorId, message: u32) -> bool {
-        let mut parcels = self.queues[Priority::Asked as usize].parcels_of(Some(peer));
+    pub fn is_repairing(&self, peer: ValidatorId, message: u32, priority: Priority) -> bool {
+        let mut parcels = self.queues[priority as usize].parcels_of(Some(peer));
         parcels.any(|parcel| parcel.repairs == Some(message))
     }
 

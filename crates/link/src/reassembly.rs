@@ -67,6 +67,18 @@ impl Reassembly {
         if place.count == 1 {
             return Some(Bytes::copy_from_slice(payload));
         }
+        let fragments = self.gather(peer, place, payload, now)?;
+        Some(fragments.into_values().collect::<Vec<_>>().concat().into())
+    }
+
+    /// Returns the fragments by index, once, when there are as many as their count.
+    pub fn gather(
+        &mut self,
+        peer: ValidatorId,
+        place: Place,
+        payload: &[u8],
+        now: Instant,
+    ) -> Option<BTreeMap<u16, Vec<u8>>> {
         self.make_room();
         if !self.partials.contains_key(&(peer, place.id)) {
             if self.finished.get(&peer).is_some_and(|ids| ids.contains(&place.id)) {
@@ -97,7 +109,7 @@ impl Reassembly {
         finished.truncate(MAX_PARTIALS_PER_PEER - 1);
         finished.push_front(place.id);
         let whole = self.remove((peer, place.id)).filter(|_| !is_too_long)?;
-        Some(whole.fragments.into_values().collect::<Vec<_>>().concat().into())
+        Some(whole.fragments)
     }
 
     /// What to ask for, of messages that have stopped arriving. Hopeless ones are dropped.

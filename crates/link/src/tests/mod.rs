@@ -1,3 +1,4 @@
+mod bulk;
 mod congestion;
 mod crowding;
 mod detours;
