@@ -182,7 +182,11 @@ impl Link {
     pub fn pace(&mut self, now: Instant, socket: &mut dyn Socket) -> Option<Instant> {
         self.now = now;
         self.pacer.release(now, socket);
-        self.pacer.next_release(now)
+        self.next_release()
+    }
+
+    pub fn next_release(&self) -> Option<Instant> {
+        self.pacer.next_release(self.now)
     }
 
     /// How long it takes until all of [`Priority::Own`] has left.

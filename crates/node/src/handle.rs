@@ -8,6 +8,7 @@ use crate::{
     timers::LONGEST_REFRESH,
 };
 use inbox::Inbox;
+use lattice_carrier::Carrier;
 use lattice_ledger::{Admissibility, Denial, Effects, Ledger};
 use lattice_link::Mismatch;
 use lattice_protocol::{
@@ -138,6 +139,7 @@ pub struct Handle {
     committee: Arc<Committee>,
     validator: ValidatorId,
     archive: Archive,
+    carrier: Carrier,
     published: Arc<Mutex<Published>>,
     inbox: Arc<Mutex<Inbox>>,
     last_turn: Arc<Mutex<Instant>>,
@@ -156,6 +158,7 @@ impl Handle {
         validator: ValidatorId,
         archive: Archive,
         ledger: Arc<Ledger>,
+        carrier: Carrier,
     ) -> (Self, mpsc::Receiver<Request>) {
         let committee = succession.first().clone();
         let settled = Arc::new(Settled { finality: None, ledger, stakes: None });
@@ -180,6 +183,7 @@ impl Handle {
             committee,
             validator,
             archive,
+            carrier,
             published,
             inbox: Arc::default(),
             last_turn,
@@ -225,6 +229,10 @@ impl Handle {
     /// It may run ahead of [`Self::settled`].
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    pub fn carrier(&self) -> &Carrier {
+        &self.carrier
     }
 
     /// Whether the node has caught up: it has reached all that was final anywhere when it started.

@@ -50,8 +50,8 @@ impl Process {
     }
 
     /// Runs a validator until SIGTERM or SIGINT, or until it fails. `build` runs inside the runtime of
-    /// the calling thread, which then carries the node. HTTP, signals and logs get threads of their
-    /// own, so that no client or log reader can hold up a vote, and nothing can hold up a stop.
+    /// the calling thread, which then carries the node. HTTP, blocks' data, signals and logs get threads of
+    /// their own, so that none of them can hold up a vote, and nothing can hold up a stop.
     pub fn run(
         self,
         api_address: SocketAddr,
@@ -76,6 +76,10 @@ impl Process {
             }
             if self.is_first_start {
                 node.note_first_start();
+            }
+            if let Some(porter) = node.take_porter() {
+                let runtime = Builder::new_current_thread().enable_time().build()?;
+                thread::Builder::new().name("carrier".into()).spawn(move || runtime.block_on(porter.run()))?;
             }
             let (validator, network) = (handle.validator(), *handle.committee().id());
             self.on_start.map_or(Ok(()), |start| start(handle.clone()))?;

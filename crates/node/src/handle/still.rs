@@ -18,7 +18,8 @@ impl Handle {
         (ledger, finality): (Arc<Ledger>, Finality),
         attendance: Attendance,
     ) -> Self {
-        let (handle, _) = Self::new(succession, validator, archive, ledger.clone());
+        let (carrier, _) = lattice_carrier::channel();
+        let (handle, _) = Self::new(succession, validator, archive, ledger.clone(), carrier);
         let mut published = handle.published().clone();
         published.settled = Arc::new(Settled { finality: Some(finality), ledger, stakes: None });
         published.is_ready = true;

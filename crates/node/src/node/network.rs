@@ -6,6 +6,7 @@ use crate::{
     leavers::Word,
     reception::{MOST_CANDIDATES_NOTES, MOST_NOTES, Note},
 };
+use lattice_carrier::Dock;
 use lattice_ledger::Ledger;
 use lattice_link::{
     DATAGRAM_BYTES, Limit, Limiter, Link, Priority, Socket, timers::SENT_AT_ONCE, wire_bytes,
@@ -47,6 +48,7 @@ pub enum EraStatus {
 pub struct Network {
     me: ValidatorId,
     pub link: Link,
+    pub dock: Dock,
     pub courier: Courier,
     socket: Box<dyn Socket>,
     /// Rings when the link has more to send.
@@ -71,6 +73,7 @@ impl Network {
     pub fn new(
         me: ValidatorId,
         link: Link,
+        dock: Dock,
         courier: Courier,
         socket: Box<dyn Socket>,
         tap: Option<Box<dyn Tap>>,
@@ -78,6 +81,7 @@ impl Network {
         Self {
             me,
             link,
+            dock,
             courier,
             socket,
             next_release: Box::pin(sleep_until(Instant::now())),
@@ -186,13 +190,16 @@ impl Network {
         self.burst_ends.is_some_and(|end| now < end)
     }
 
-    fn pace(&mut self) -> Option<Instant> {
-        self.link.pace(Instant::now(), self.socket.as_mut())
+    fn pace(&mut self) {
+        self.link.pace(Instant::now(), self.socket.as_mut());
     }
 
     /// Sends what is due, and has the task woken for the rest, which costs the node no turn.
     fn poll_pace(&mut self, context: &mut Context<'_>) {
-        while let Some(due) = self.pace() {
+        loop {
+            self.pace();
+            self.dock.load(&mut self.link, self.socket.as_mut(), context);
+            let Some(due) = self.link.next_release() else { return };
             self.next_release.as_mut().reset(due);
             if self.next_release.as_mut().poll(context).is_pending() {
                 return;
@@ -299,6 +306,7 @@ impl Network {
                 }
             }
         }
+        self.dock.unload(&mut self.link);
         Poll::Ready(Ok(()))
     }
 

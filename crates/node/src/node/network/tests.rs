@@ -1,5 +1,6 @@
 use super::*;
 use crate::{tests::block, timers::TICK};
+use lattice_carrier::{MemoryFolder, Porter};
 use lattice_protocol::{Genesis, Rules};
 use lattice_store::{MemoryDisk, StoredSuccession};
 use std::net::SocketAddr;
@@ -26,9 +27,11 @@ async fn a_backlog_of_entries_takes_a_small_share_of_the_uplink_and_holds_up_no_
     let committee =
         Arc::new(Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap());
     let link = Link::new(committee.clone(), Secret::test_validator(0, 0), 0, 0, Instant::now());
+    let (calls, folder) = (lattice_carrier::channel().1, Arc::new(MemoryFolder::default()));
+    let (_, dock) = Porter::new(0, (&link, committee.seats()), calls, folder);
     let succession = StoredSuccession::open(committee, Arc::new(MemoryDisk::new())).unwrap();
     let courier = Courier::new(Some(0), succession, [0; 32], Instant::now());
-    let mut network = Network::new(0, link, courier, Box::new(Void), None);
+    let mut network = Network::new(0, link, dock, courier, Box::new(Void), None);
     let backlog = vec![block(0, 1, 1); 2000];
     for _ in 0..100 {
         while network.has_room_for_offers(Instant::now()) {

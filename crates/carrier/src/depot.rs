@@ -1,0 +1,449 @@
+//! One validator's decisions: what it keeps in memory, asks for and serves.
+
+use crate::{
+    Figures, Folder, Key, Log, Message, Part, Purpose, Reason,
+    outbox::{Class, Job, Outbox, Party},
+    parked::Parked,
+    parts::cut,
+    peers::{Lines, Peers, WINDOW},
+    search::{Asking, Evidence, Search},
+    stock::{Payer, Stock},
+    timers::{
+        DAMAGE_BELIEVED_FOR, IDLE_COPY_KEPT_FOR, IDLE_PARTS_KEPT_FOR, REQUEST_KEPT_FOR,
+        SPREADS_APART, SWEPT_EVERY,
+    },
+};
+use bytes::Bytes;
+use lattice_protocol::ValidatorId;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+use tokio::time::Instant;
+
+/// For peers, and half as many for closed blocks.
+const MOST_READS: usize = 8;
+/// Up to so many parts go to all their keepers directly. One keeper that passed nothing on could
+/// otherwise hide who has the whole.
+const SPREAD_DIRECTLY: u32 = 4;
+
+pub enum Errand {
+    /// Read it from the folder, and call [`Depot::on_read`].
+    Read(Key),
+    /// It was wanted. With it comes whether the folder has a copy that is not known to be damaged.
+    Deliver(Key, Bytes, bool),
+}
+
+pub struct Depot {
+    /// Only to ask what it has.
+    folder: Arc<dyn Folder>,
+    log: Option<Arc<dyn Log>>,
+    open: BTreeSet<Key>,
+    stock: Stock,
+    reading: BTreeSet<Key>,
+    damaged: BTreeMap<Key, Instant>,
+
+    wanted: BTreeMap<Key, Purpose>,
+    searches: BTreeMap<Key, Search>,
+    asking: Asking,
+    /// When each shard's searches last asked for anything.
+    turns: BTreeMap<u16, Instant>,
+
+    parked: Parked,
+    outbox: Outbox,
+
+    next_sweep: Instant,
+    errands: Vec<Errand>,
+    figures: Figures,
+}
+
+impl Depot {
+    pub fn new(me: ValidatorId, lines: Lines, folder: Arc<dyn Folder>, now: Instant) -> Self {
+        let (log, open, stock, reading, damaged, wanted, searches, turns) = <_>::default();
+        let (parked, outbox, errands, figures) = <_>::default();
+        Self {
+            folder,
+            log,
+            open,
+            stock,
+            reading,
+            damaged,
+            wanted,
+            searches,
+            asking: Asking::new(Peers::new(me, lines)),
+            turns,
+            parked,
+            outbox,
+            next_sweep: now,
+            errands,
+            figures,
+        }
+    }
+
+    pub fn figures(&self) -> Figures {
+        Figures { bytes_in_memory: self.stock.room() as u64, ..self.figures }
+    }
+
+    pub fn take_errands(&mut self) -> Vec<Errand> {
+        std::mem::take(&mut self.errands)
+    }
+
+    /// All that it has to send but parts.
+    pub fn take_said(&mut self) -> Vec<(ValidatorId, Message)> {
+        std::mem::take(&mut self.asking.said)
+    }
+
+    pub fn set_lines(&mut self, lines: Lines) {
+        self.asking.peers.lines = lines;
+    }
+
+    pub fn set_log(&mut self, log: Option<Arc<dyn Log>>) {
+        self.open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
+        self.log = log;
+    }
+
+    /// Asks for what is due, and says when to call again. Call it after anything else.
+    pub fn step(&mut self, now: Instant) -> Option<Instant> {
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+        let Self { searches, asking, turns, log, .. } = self;
+        let order = |(key, it): (&Key, &Search)| {
+            (it.purpose == Some(Purpose::Client), turns.get(&key.shard).copied(), it.began, *key)
+        };
+        let mut due = Vec::from_iter(searches.iter().filter(|(_, it)| now >= it.due).map(order));
+        due.sort();
+        for (.., key) in due {
+            let logged = || log.as_ref().map(|log| log.holders(&key)).unwrap_or_default();
+            if searches.get_mut(&key).is_some_and(|search| search.step(logged, asking, now)) {
+                turns.insert(key.shard, now);
+            }
+        }
+        let is_idle = self.stock.room() == 0 && self.parked.is_empty() && self.damaged.is_empty();
+        let sweep = (!is_idle).then_some(self.next_sweep);
+        self.searches.values().map(|search| search.due).chain(sweep).min()
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        self.next_sweep = now + SWEPT_EVERY;
+        self.parked.expire(now);
+        self.outbox.expire(now);
+        self.damaged.retain(|_, at| now < *at + DAMAGE_BELIEVED_FOR);
+        let is_over = |key: &Key, it: &mut Search| {
+            it.purpose.is_none()
+                && (now >= it.requested + REQUEST_KEPT_FOR || !self.open.contains(key))
+        };
+        self.searches.extract_if(.., is_over).for_each(|(_, search)| search.end(&mut self.asking));
+        self.stock.retain(|key, item| {
+            let is_spread = item.spread.is_some_and(|at| now < at + SPREADS_APART);
+            let has_copy = self.folder.has(key) && !self.damaged.contains_key(key);
+            match item.whole.is_some() && has_copy {
+                true => is_spread || now < item.used + IDLE_COPY_KEPT_FOR,
+                false if self.open.contains(key) || self.searches.contains_key(key) => true,
+                false => now < item.used + IDLE_PARTS_KEPT_FOR,
+            }
+        });
+    }
+
+    fn has_copy(&self, key: &Key) -> bool {
+        self.folder.has(key) && !self.damaged.contains_key(key)
+    }
+
+    fn keepers(&self, key: &Key, index: u32) -> Vec<ValidatorId> {
+        key.keepers(index, &self.asking.peers.lines.seats)
+    }
+
+    fn is_keeper(&self, key: &Key, index: u32) -> bool {
+        index < key.parts() && self.keepers(key, index).contains(&self.asking.peers.me)
+    }
+
+    fn holder(&self, key: &Key) -> Option<ValidatorId> {
+        let item = self.stock.item(key)?;
+        if item.whole.is_some() { Some(self.asking.peers.me) } else { item.holder }
+    }
+
+    fn say(&mut self, to: ValidatorId, message: Message) {
+        self.asking.said.push((to, message));
+    }
+
+    pub fn on_message(&mut self, from: ValidatorId, message: Option<Message>, now: Instant) {
+        let is_part = matches!(message, Some(Message::Part { .. }));
+        let peers = &mut self.asking.peers;
+        if peers.is_banned(from, now) || !(is_part || peers.admits_question(from, now)) {
+            return;
+        }
+        match message {
+            None => self.ban(from, "sent a malformed message about data", now),
+            Some(Message::Ask { key, parts, waits }) => self.on_ask(from, key, &parts, waits, now),
+            Some(Message::Part { key, part, reason, holder }) => {
+                self.on_part(from, (key, part), reason, holder, now);
+            }
+            Some(Message::Lack { key, parts, holder }) => {
+                let Some(search) = self.searches.get_mut(&key) else { return };
+                search.note_hint(from, holder, now);
+                let parts = parts.into_iter().take(WINDOW);
+                parts.for_each(|index| search.on_lack(index, from, &mut self.asking, now));
+            }
+            Some(Message::Enough(key)) => {
+                self.outbox.withdraw(from, &key);
+                self.parked.take(key, 0..=u32::MAX, |peer| peer == from);
+            }
+            Some(Message::Seek(key)) if self.stock.whole(&key).is_some() || self.has_copy(&key) => {
+                self.say(from, Message::Have(key));
+            }
+            Some(Message::Seek(_)) => {}
+            Some(Message::Have(key)) => {
+                let search = self.searches.get_mut(&key);
+                search.into_iter().for_each(|it| it.note_holder(from, Evidence::SaysSo, now));
+            }
+        }
+    }
+
+    fn ban(&mut self, peer: ValidatorId, how: &str, now: Instant) {
+        tracing::warn!(peer, "exchanging no data with a validator that {how}");
+        self.figures.bad_messages += 1;
+        self.asking.peers.ban(peer, now);
+        self.searches.values_mut().for_each(|search| search.due = now);
+    }
+}
+
+/// Getting bytes.
+impl Depot {
+    /// `None` if no one wants it any more.
+    pub fn want(&mut self, key: Key, purpose: Option<Purpose>, now: Instant) {
+        let Some(purpose) = purpose else {
+            self.wanted.remove(&key);
+            return self.end_search(&key);
+        };
+        self.wanted.insert(key, purpose);
+        self.pursue(key, now);
+    }
+
+    fn end_search(&mut self, key: &Key) {
+        self.searches.remove(key).into_iter().for_each(|search| search.end(&mut self.asking));
+    }
+
+    fn pursue(&mut self, key: Key, now: Instant) {
+        let Some(&purpose) = self.wanted.get(&key) else { return };
+        if let Some(whole) = self.stock.whole(&key) {
+            self.wanted.remove(&key);
+            return self.errands.push(Errand::Deliver(key, whole.clone(), self.has_copy(&key)));
+        }
+        if self.has_copy(&key) {
+            return self.read(key);
+        }
+        // Keepers have long dropped the parts of a closed block.
+        let has_keepers = purpose == Purpose::Run || self.open.contains(&key);
+        let lacking = (0..key.parts()).filter(|&index| self.stock.part(&key, index).is_none());
+        let keepers = |index| if has_keepers { self.keepers(&key, index) } else { Vec::new() };
+        let gaps = Vec::from_iter(lacking.map(|index| (index, keepers(index))));
+        let search = self.search(key, now);
+        search.purpose = Some(purpose);
+        gaps.into_iter().for_each(|(index, keepers)| search.add_gap(index, keepers, now));
+    }
+
+    fn search(&mut self, key: Key, now: Instant) -> &mut Search {
+        let (me, holder) = (self.asking.peers.me, self.holder(&key));
+        let search = self.searches.entry(key).or_insert_with(|| Search::new(key, me, now));
+        search.note_hint(me, holder, now);
+        search
+    }
+
+    fn read(&mut self, key: Key) {
+        self.errands.extend(self.reading.insert(key).then_some(Errand::Read(key)));
+    }
+
+    pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, now: Instant) {
+        self.reading.remove(&key);
+        if !bytes.is_some_and(|bytes| self.add_whole(key, bytes, Payer::Clients, now)) {
+            if self.folder.has(&key) {
+                let (shard, root) = (key.shard, key.content.root);
+                tracing::warn!(shard, %root, "a copy of a block's data is damaged");
+            }
+            self.damaged.insert(key, now);
+            self.pursue(key, now);
+        }
+    }
+
+    pub fn on_written(&mut self, key: &Key) {
+        self.damaged.remove(key);
+    }
+
+    /// Returns whether the bytes are the key's.
+    fn add_whole(&mut self, key: Key, bytes: Bytes, payer: Payer, now: Instant) -> bool {
+        if self.stock.whole(&key).is_none() {
+            let Some(parts) = cut(&key, &bytes) else { return false };
+            self.stock.add(key, (parts, Some(bytes)), payer, now);
+        }
+        self.after_adding(key, 0, now);
+        true
+    }
+
+    fn on_part(
+        &mut self,
+        from: ValidatorId,
+        (key, part): (Key, Part),
+        reason: Reason,
+        holder: Option<ValidatorId>,
+        now: Instant,
+    ) {
+        let (index, length) = (part.index, part.bytes.len() as u64);
+        self.figures.bytes_received += length;
+        let is_sought = self.searches.get(&key).is_some_and(|search| search.lacks(index));
+        let is_to_keep = reason != Reason::Asked && self.is_keeper(&key, index);
+        if self.stock.part(&key, index).is_some() || !(is_sought || is_to_keep) {
+            self.figures.bytes_wasted += length;
+            return;
+        }
+        if !part.belongs_to(&key) {
+            return self.ban(from, "sent data that does not match its root", now);
+        }
+        if let Some(search) = self.searches.get_mut(&key).filter(|_| is_sought) {
+            self.asking.peers.note_served(from, now);
+            search.on_part(index, from, &mut self.asking, now);
+            match holder == Some(from) {
+                true => search.note_holder(from, Evidence::HasServed, now),
+                false => search.note_hint(from, holder, now),
+            }
+        }
+        let payer = if is_sought { Payer::Clients } else { Payer::Peer(from) };
+        let item = self.stock.add(key, (vec![part], None), payer, now);
+        item.holder = item.holder.or(holder);
+        if reason == Reason::ToPassOn && is_to_keep {
+            let others = self.keepers(&key, index).into_iter().filter(|&peer| peer != from);
+            others
+                .for_each(|to| self.give(Party::Peer(from), to, (key, index), Reason::ToKeep, now));
+        }
+        self.after_adding(key, index, now);
+    }
+
+    fn after_adding(&mut self, key: Key, index: u32, now: Instant) {
+        let is_whole = self.stock.whole(&key).is_some();
+        let parts = if is_whole { 0..=u32::MAX } else { index..=index };
+        for (index, peer) in self.parked.take(key, parts, |_| true) {
+            self.serve(peer, key, index, now);
+        }
+        if is_whole || self.searches.get(&key).is_some_and(Search::lacks_nothing) {
+            self.end_search(&key);
+            self.pursue(key, now);
+        }
+        let dropped = self.stock.make_room(|key, item| {
+            let is_needed = self.open.contains(key) || self.wanted.get(key) == Some(&Purpose::Run);
+            let payer = if is_needed { Payer::Shard(key.shard) } else { item.payer };
+            (payer, self.wanted.contains_key(key))
+        });
+        dropped.into_iter().for_each(|key| self.pursue(key, now));
+    }
+}
+
+/// Giving bytes.
+impl Depot {
+    pub fn spread(&mut self, key: Key, bytes: Bytes, now: Instant) {
+        if !self.add_whole(key, bytes, Payer::Shard(key.shard), now) {
+            return;
+        }
+        let is_due = |at: Option<Instant>| at.is_none_or(|at| now >= at + SPREADS_APART);
+        let Some(item) = self.stock.item_mut(&key).filter(|it| is_due(it.spread)) else { return };
+        item.spread = Some(now);
+        for index in 0..key.parts() {
+            let (peers, mut keepers) = (&self.asking.peers, self.keepers(&key, index));
+            let mut reason = Reason::ToKeep;
+            if key.parts() > SPREAD_DIRECTLY {
+                keepers.retain(|&peer| peers.is_usable(peer, now));
+                keepers.sort_by_key(|&peer| (peers.is_struck(peer, now), peers.round_trip(peer)));
+                keepers.truncate(1);
+                reason = Reason::ToPassOn;
+            }
+            let party = Party::Shard(key.shard);
+            keepers.into_iter().for_each(|to| self.give(party, to, (key, index), reason, now));
+        }
+    }
+
+    fn give(
+        &mut self,
+        party: Party,
+        to: ValidatorId,
+        part: (Key, u32),
+        reason: Reason,
+        now: Instant,
+    ) {
+        if self.asking.peers.is_usable(to, now) {
+            let job = Job { to, key: part.0, index: part.1, reason, expires: now + SPREADS_APART };
+            self.outbox.push(Class::ForKeeper, party, job);
+        }
+    }
+
+    fn on_ask(&mut self, from: ValidatorId, key: Key, parts: &[u32], waits: bool, now: Instant) {
+        let (is_open, mut lacking) = (self.open.contains(&key), Vec::new());
+        for &index in parts.iter().take(WINDOW).filter(|&&index| index < key.parts()) {
+            if self.stock.part(&key, index).is_some() {
+                self.serve(from, key, index, now);
+            } else if self.has_copy(&key) && self.may_read_for(from, &key, now) {
+                self.read(key);
+                self.parked.add(key, index, from, now);
+            } else {
+                lacking.push(index);
+            }
+        }
+        for &index in &lacking {
+            let keepers = self.keepers(&key, index);
+            let is_keeper = keepers.contains(&self.asking.peers.me);
+            if is_keeper && waits {
+                self.parked.add(key, index, from, now);
+            }
+            // Or keepers would keep each other's searches alive.
+            if is_keeper && is_open && !keepers.contains(&from) {
+                let search = self.search(key, now);
+                search.requested = now;
+                search.add_gap(index, keepers, now);
+            }
+        }
+        if !lacking.is_empty() {
+            self.say(from, Message::Lack { key, parts: lacking, holder: self.holder(&key) });
+        }
+    }
+
+    fn may_read_for(&mut self, peer: ValidatorId, key: &Key, now: Instant) -> bool {
+        self.reading.contains(key)
+            || match self.open.contains(key) {
+                true => self.reading.len() < MOST_READS,
+                false if self.reading.len() >= MOST_READS / 2 => false,
+                false => self.asking.peers.admits_read(peer, key.length(), now),
+            }
+    }
+
+    fn serve(&mut self, to: ValidatorId, key: Key, index: u32, now: Instant) {
+        let (is_open, is_keeper) =
+            (self.open.contains(&key), self.keepers(&key, index).contains(&to));
+        let Some(item) = self.stock.item_mut(&key) else { return };
+        // The asker may be a height ahead of this node.
+        let class = match is_open || item.payer != Payer::Clients {
+            true if is_keeper => Class::ForKeeper,
+            true => Class::Open,
+            false => Class::Closed,
+        };
+        if item.admits_serving(&key, to, now) {
+            item.used = now;
+            let job =
+                Job { to, key, index, reason: Reason::Asked, expires: now + REQUEST_KEPT_FOR };
+            self.outbox.push(class, Party::Peer(to), job);
+        }
+    }
+
+    pub fn has_parts_to_send(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    /// Call it when the uplink has room. `None` if all must wait for their receivers' limits.
+    pub fn next_part(&mut self, now: Instant) -> Option<(ValidatorId, Message)> {
+        loop {
+            let peers = &mut self.asking.peers;
+            let may_go = |it: &Job| peers.admits_sending(it.to, it.key.length_of(it.index), now);
+            let Job { to, key, index, reason, .. } = self.outbox.pop(may_go)?;
+            if let Some(part) = self.stock.part(&key, index).cloned() {
+                self.figures.bytes_sent += part.bytes.len() as u64;
+                return Some((to, Message::Part { key, part, reason, holder: self.holder(&key) }));
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What is known of each peer, and what it may cost.
+
+use crate::{
+    PART_BYTES,
+    timers::{PATIENCE, STRUCK_FOR},
+};
+use lattice_link::{Limit, Limiter, Link, timers::SHUNNED_FOR};
+use lattice_protocol::{Seats, ValidatorId};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+/// So many parts are asked of one peer at a time.
+pub const WINDOW: usize = 16;
+const QUESTIONS: Limit = Limit::per_second(500);
+/// In bytes, of closed blocks that it makes this node read from its disk.
+const READS: Limit = Limit::per_second(4 << 20);
+/// In bytes. The peer's link admits a third more, and its socket's buffer holds twice the burst.
+const SENT: Limit = Limit { per_second: 13e6, at_once: (WINDOW * PART_BYTES) as f64 };
+
+/// What the link has measured.
+#[derive(Clone)]
+pub struct Lines {
+    pub seats: Seats,
+    /// Of the uplink, in bytes a second. The downlink is taken to be no slower.
+    pub rate: f64,
+    /// By seat. `None` for those that answer neither directly nor through others.
+    pub round_trips: Vec<Option<Duration>>,
+}
+
+impl Lines {
+    pub fn of(link: &Link, seats: &Seats) -> Self {
+        let round_trip =
+            |peer| (seats.contains(peer) && !link.is_lost(peer)).then(|| link.round_trip(peer));
+        let round_trips = (0..seats.id_space() as ValidatorId).map(round_trip).collect();
+        Self { seats: seats.clone(), rate: link.uplink_rate(), round_trips }
+    }
+
+    pub fn time_of_parts(&self, parts: usize) -> Duration {
+        Duration::from_secs_f64((parts * PART_BYTES) as f64 / self.rate)
+    }
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Parts that it has been asked for, and has not answered.
+    awaited: usize,
+    served: Option<Instant>,
+    struck: Option<Instant>,
+    banned: Option<Instant>,
+    questions: Limiter,
+    reads: Limiter,
+    sent: Limiter,
+}
+
+pub struct Peers {
+    pub me: ValidatorId,
+    pub lines: Lines,
+    peers: BTreeMap<ValidatorId, Peer>,
+}
+
+impl Peers {
+    pub fn new(me: ValidatorId, lines: Lines) -> Self {
+        Self { me, lines, peers: BTreeMap::new() }
+    }
+
+    fn of(&mut self, peer: ValidatorId) -> &mut Peer {
+        self.peers.entry(peer).or_default()
+    }
+
+    pub fn round_trip(&self, peer: ValidatorId) -> Option<Duration> {
+        *self.lines.round_trips.get(usize::from(peer))?
+    }
+
+    pub fn is_usable(&self, peer: ValidatorId, now: Instant) -> bool {
+        peer != self.me && self.round_trip(peer).is_some() && !self.is_banned(peer, now)
+    }
+
+    pub fn is_banned(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.peers.get(&peer).and_then(|it| it.banned).is_some_and(|at| now < at + SHUNNED_FOR)
+    }
+
+    pub fn ban(&mut self, peer: ValidatorId, now: Instant) {
+        self.of(peer).banned = Some(now);
+    }
+
+    pub fn is_struck(&self, peer: ValidatorId, now: Instant) -> bool {
+        self.peers.get(&peer).and_then(|it| it.struck).is_some_and(|at| now < at + STRUCK_FOR)
+    }
+
+    pub fn strike(&mut self, peer: ValidatorId, now: Instant) {
+        self.of(peer).struck = Some(now);
+    }
+
+    pub fn has_room(&self, peer: ValidatorId) -> bool {
+        self.peers.get(&peer).is_none_or(|it| it.awaited < WINDOW)
+    }
+
+    /// Returns how long the answer may take.
+    pub fn begin_request(&mut self, peer: ValidatorId) -> Duration {
+        self.of(peer).awaited += 1;
+        let queue = self.lines.time_of_parts(1 + self.peers[&peer].awaited);
+        self.round_trip(peer).unwrap_or_default() * 5 / 4 + PATIENCE + queue
+    }
+
+    pub fn end_request(&mut self, peer: ValidatorId) {
+        self.of(peer).awaited -= 1;
+    }
+
+    pub fn note_served(&mut self, peer: ValidatorId, now: Instant) {
+        let peer = self.of(peer);
+        (peer.served, peer.struck) = (Some(now), None);
+    }
+
+    pub fn last_served(&self, peer: ValidatorId) -> Option<Instant> {
+        self.peers.get(&peer)?.served
+    }
+
+    pub fn admits_question(&mut self, peer: ValidatorId, now: Instant) -> bool {
+        self.of(peer).questions.admit(1, QUESTIONS, now)
+    }
+
+    pub fn admits_read(&mut self, peer: ValidatorId, bytes: usize, now: Instant) -> bool {
+        self.of(peer).reads.admit(bytes.max(PART_BYTES) as u32, READS, now)
+    }
+
+    pub fn admits_sending(&mut self, peer: ValidatorId, bytes: usize, now: Instant) -> bool {
+        self.of(peer).sent.admit(bytes as u32, SENT, now)
+    }
+}

@@ -1,0 +1,345 @@
+//! Whom to ask for the parts of one key that are lacking.
+//!
+//! A part is asked of its nearest keeper, then of its other keepers, and then of holders. Its own keepers
+//! go to the holders first. If no holder is known or none answers, all validators are asked in turn.
+
+use crate::{
+    Key, Message, Purpose,
+    peers::Peers,
+    timers::{
+        ASKED_AT_ONCE, CYCLES_APART, HELD_BACK_FOR, KEEPER_AWAITED_FOR, LONGEST_EXTRA_PATIENCE,
+        PROBE_RETRY, STALLED_AFTER,
+    },
+};
+use lattice_link::{Limit, Limiter};
+use lattice_protocol::ValidatorId;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+/// A keeper asks so many holders at once until one has served it, since most may be lying backers.
+const ASKED_BY_A_KEEPER: usize = 4;
+const MOST_ASKED_AT_ONCE: usize = 8;
+/// With 35 holders among 1,023, two rounds in three find one.
+const SOUGHT_AT_ONCE: usize = 32;
+/// The messages that a node sends for all data that does not come.
+const PROBES: Limit = Limit::per_second(300);
+/// Headers and spare fragments.
+const WIRE_PER_BYTE: f64 = 1.14;
+
+/// Why a peer is taken for a holder. The better reason sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    HasServed,
+    SaysSo,
+    Hearsay,
+}
+
+/// What all searches share.
+pub struct Asking {
+    pub peers: Peers,
+    /// Requests are paced, so that their answers do not fill the queue before this node's downlink.
+    answers: Limiter,
+    probes: Limiter,
+    pub said: Vec<(ValidatorId, Message)>,
+}
+
+impl Asking {
+    pub fn new(peers: Peers) -> Self {
+        let (answers, probes, said) = <_>::default();
+        Self { peers, answers, probes, said }
+    }
+
+    fn downlink(&self) -> Limit {
+        let per_second = self.peers.lines.rate / WIRE_PER_BYTE;
+        Limit { per_second, at_once: per_second * ASKED_AT_ONCE.as_secs_f64() }
+    }
+
+    fn expect(&mut self, bytes: f64, now: Instant) {
+        self.answers.spend(bytes, self.downlink(), now);
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        self.answers.room(self.downlink(), now) > 0.0
+    }
+}
+
+struct Request {
+    peer: ValidatorId,
+    sent: Instant,
+    patience: Duration,
+    waits: bool,
+}
+
+impl Request {
+    fn deadline(&self, peers: &Peers) -> Instant {
+        let served = peers.last_served(self.peer).unwrap_or(self.sent);
+        served.clamp(self.sent, self.sent + LONGEST_EXTRA_PATIENCE) + self.patience
+    }
+}
+
+struct Gap {
+    keepers: Vec<ValidatorId>,
+    tries: u32,
+    /// In this cycle through all who may have it.
+    asked: Vec<ValidatorId>,
+    awaited: Vec<Request>,
+    rests_until: Instant,
+}
+
+pub struct Search {
+    key: Key,
+    /// `None` if it is only for parts that this node is a keeper of.
+    pub purpose: Option<Purpose>,
+    pub began: Instant,
+    /// When a peer last asked for one of those.
+    pub requested: Instant,
+    /// When it next has something to do.
+    pub due: Instant,
+    gaps: BTreeMap<u32, Gap>,
+    holders: BTreeMap<ValidatorId, Evidence>,
+    /// Each peer may name one, or a liar would name all.
+    informers: Vec<ValidatorId>,
+    /// Keepers that have been told to send a part once it comes.
+    waited_for: Vec<ValidatorId>,
+    /// Of the first request since a part last came.
+    vain_since: Option<Instant>,
+    /// All who may have some part have been asked for it.
+    is_at_a_loss: bool,
+    probes: u32,
+    next_probe: Instant,
+    /// It makes validators ask holders in different orders.
+    salt: u64,
+}
+
+impl Search {
+    pub fn new(key: Key, me: ValidatorId, now: Instant) -> Self {
+        let (purpose, gaps, holders, informers, waited_for, vain_since) = <_>::default();
+        Self {
+            key,
+            purpose,
+            began: now,
+            requested: now,
+            due: now,
+            gaps,
+            holders,
+            informers,
+            waited_for,
+            vain_since,
+            is_at_a_loss: false,
+            probes: 0,
+            next_probe: now,
+            salt: key.lot(u32::MAX, me.into()),
+        }
+    }
+
+    pub fn lacks(&self, index: u32) -> bool {
+        self.gaps.contains_key(&index)
+    }
+
+    pub fn lacks_nothing(&self) -> bool {
+        self.gaps.is_empty()
+    }
+
+    pub fn is_stalled(&self, peers: &Peers, now: Instant) -> bool {
+        let limit = STALLED_AFTER + peers.lines.time_of_parts(4);
+        self.vain_since.is_some_and(|since| now >= since + limit)
+    }
+
+    pub fn add_gap(&mut self, index: u32, keepers: Vec<ValidatorId>, now: Instant) {
+        let (tries, asked, awaited) = <_>::default();
+        self.gaps.entry(index).or_insert(Gap { keepers, tries, asked, awaited, rests_until: now });
+        self.due = now;
+    }
+
+    pub fn note_holder(&mut self, peer: ValidatorId, evidence: Evidence, now: Instant) {
+        if self.holders.get(&peer).is_none_or(|known| evidence < *known) {
+            self.holders.insert(peer, evidence);
+            self.gaps.values_mut().filter(|gap| gap.asked.is_empty()).for_each(|gap| {
+                gap.rests_until = now;
+            });
+            self.due = now;
+        }
+    }
+
+    pub fn note_hint(&mut self, from: ValidatorId, holder: Option<ValidatorId>, now: Instant) {
+        if let Some(holder) = holder.filter(|_| !self.informers.contains(&from)) {
+            self.informers.push(from);
+            self.note_holder(holder, Evidence::Hearsay, now);
+        }
+    }
+
+    pub fn on_part(&mut self, index: u32, from: ValidatorId, asking: &mut Asking, now: Instant) {
+        let Some(gap) = self.gaps.remove(&index) else { return };
+        for Request { peer, .. } in gap.awaited {
+            asking.peers.end_request(peer);
+            self.waited_for.extend((peer != from).then_some(peer));
+        }
+        (self.vain_since, self.due) = (None, now);
+    }
+
+    pub fn on_lack(&mut self, index: u32, from: ValidatorId, asking: &mut Asking, now: Instant) {
+        let Some(gap) = self.gaps.get_mut(&index) else { return };
+        for request in gap.awaited.extract_if(.., |request| request.peer == from) {
+            asking.peers.end_request(from);
+            asking.expect(-(self.key.length_of(index) as f64), now);
+            if request.waits {
+                gap.rests_until = now + KEEPER_AWAITED_FOR;
+                self.waited_for.push(from);
+            }
+            self.due = now;
+        }
+    }
+
+    /// Tells those who may still send something not to.
+    pub fn end(mut self, asking: &mut Asking) {
+        for Request { peer, .. } in self.gaps.into_values().flat_map(|gap| gap.awaited) {
+            asking.peers.end_request(peer);
+            self.waited_for.push(peer);
+        }
+        self.waited_for.sort();
+        self.waited_for.dedup();
+        asking.said.extend(self.waited_for.iter().map(|&peer| (peer, Message::Enough(self.key))));
+    }
+
+    /// Asks for what is due, and says whether there was any. `logged` gives the holders that the log knows.
+    pub fn step(
+        &mut self,
+        logged: impl FnOnce() -> Vec<ValidatorId>,
+        asking: &mut Asking,
+        now: Instant,
+    ) -> bool {
+        let said_before = asking.said.len();
+        self.give_up_on_late_peers(&mut asking.peers, now);
+        logged().into_iter().for_each(|peer| self.note_holder(peer, Evidence::SaysSo, now));
+        let is_stalled = self.is_stalled(&asking.peers, now);
+        let gaps_due = if is_stalled { None } else { self.ask_for_gaps(asking, now) };
+        let is_probing = is_stalled || self.is_at_a_loss;
+        if is_probing && now >= self.next_probe && asking.probes.room(PROBES, now) > 0.0 {
+            self.probe(is_stalled, asking, now);
+        }
+        let awaited = self.gaps.values().flat_map(|gap| &gap.awaited);
+        let deadlines = awaited.map(|request| request.deadline(&asking.peers));
+        let probe_due = is_probing.then(|| self.next_probe.max(now + 10 * HELD_BACK_FOR));
+        self.due =
+            deadlines.chain(gaps_due).chain(probe_due).fold(now + CYCLES_APART, Instant::min);
+        asking.said.len() > said_before
+    }
+
+    fn give_up_on_late_peers(&mut self, peers: &mut Peers, now: Instant) {
+        for gap in self.gaps.values_mut() {
+            let is_over =
+                |it: &mut Request| now >= it.deadline(peers) || peers.is_banned(it.peer, now);
+            for Request { peer, .. } in Vec::from_iter(gap.awaited.extract_if(.., is_over)) {
+                peers.end_request(peer);
+                peers.strike(peer, now);
+                self.waited_for.extend((!self.waited_for.contains(&peer)).then_some(peer));
+            }
+        }
+    }
+
+    /// Returns when it has more to ask, if no answer comes.
+    fn ask_for_gaps(&mut self, asking: &mut Asking, now: Instant) -> Option<Instant> {
+        let (mut asks, mut due) = (BTreeMap::<_, Vec<_>>::new(), None::<Instant>);
+        let mut note_due = |at| due = Some(due.map_or(at, |due| due.min(at)));
+        let idle = self.gaps.iter().filter(|(_, gap)| gap.awaited.is_empty());
+        for (index, rests_until) in Vec::from_iter(idle.map(|(&index, it)| (index, it.rests_until)))
+        {
+            if now < rests_until || !asking.has_room(now) {
+                note_due(rests_until.max(now + HELD_BACK_FOR));
+                continue;
+            }
+            let (sources, width) =
+                (self.sources(index, &asking.peers, now), self.width(index, &asking.peers));
+            let gap = self.gaps.get_mut(&index).expect("it was just listed");
+            if sources.is_empty() {
+                gap.asked.clear();
+                (gap.rests_until, self.is_at_a_loss) = (now + CYCLES_APART, true);
+                self.vain_since.get_or_insert(now);
+                note_due(gap.rests_until);
+                continue;
+            }
+            let free = sources.into_iter().filter(|&peer| asking.peers.has_room(peer));
+            for peer in Vec::from_iter(free.take(width)) {
+                // Only the first, or all its keepers would send a part that comes late.
+                let waits = gap.tries == 0 && gap.awaited.is_empty() && gap.keepers.contains(&peer);
+                let patience = asking.peers.begin_request(peer);
+                asking.expect(self.key.length_of(index) as f64, now);
+                gap.awaited.push(Request { peer, sent: now, patience, waits });
+                gap.asked.push(peer);
+                asks.entry((peer, waits)).or_default().push(index);
+            }
+            if gap.awaited.is_empty() {
+                note_due(now + HELD_BACK_FOR);
+            } else {
+                gap.tries += 1;
+                self.vain_since.get_or_insert(now);
+            }
+        }
+        let ask = |((peer, waits), parts)| (peer, Message::Ask { key: self.key, parts, waits });
+        asking.said.extend(asks.into_iter().map(ask));
+        due
+    }
+
+    /// Those not yet asked in this cycle, the best first.
+    fn sources(&self, index: u32, peers: &Peers, now: Instant) -> Vec<ValidatorId> {
+        let gap = &self.gaps[&index];
+        let mut keepers = gap.keepers.clone();
+        keepers.sort_by_key(|&peer| peers.round_trip(peer));
+        let holders = self.ranked_holders(index.into());
+        let (first, then) =
+            if keepers.contains(&peers.me) { (holders, keepers) } else { (keepers, holders) };
+        let mut sources = first.clone();
+        sources.extend(then.into_iter().filter(|peer| !first.contains(peer)));
+        sources.retain(|&peer| peers.is_usable(peer, now) && !gap.asked.contains(&peer));
+        sources.sort_by_key(|&peer| peers.is_struck(peer, now));
+        sources
+    }
+
+    fn ranked_holders(&self, turn: u64) -> Vec<ValidatorId> {
+        let mut holders = Vec::from_iter(self.holders.keys().copied());
+        let first = self.salt.wrapping_add(turn).checked_rem(holders.len() as u64);
+        holders.rotate_left(first.unwrap_or(0) as usize);
+        holders.sort_by_key(|peer| self.holders[peer]);
+        holders
+    }
+
+    /// Many gaps try many holders anyway, and one that serves is then asked for the rest.
+    fn width(&self, index: u32, peers: &Peers) -> usize {
+        let gap = &self.gaps[&index];
+        let best = self.holders.values().min();
+        let is_unsure = gap.keepers.contains(&peers.me) && best == Some(&Evidence::SaysSo);
+        let for_all_gaps = 1 << gap.tries.saturating_sub(gap.keepers.len() as u32).min(8);
+        let least = if is_unsure { ASKED_BY_A_KEEPER } else { 1 };
+        (for_all_gaps / self.gaps.len()).clamp(least, MOST_ASKED_AT_ONCE)
+    }
+
+    /// Asks the next few validators whether they have the whole. If nothing comes any more, it also asks
+    /// for one part, which shows as well as all whether the data can be had.
+    fn probe(&mut self, is_stalled: bool, asking: &mut Asking, now: Instant) {
+        let (peers, round, mut said) = (&asking.peers, self.probes as usize, Vec::new());
+        let is_usable = |peer: &ValidatorId| peers.is_usable(*peer, now);
+        if let Some((&index, gap)) = self.gaps.iter().cycle().nth(round % self.gaps.len().max(1))
+            && is_stalled
+        {
+            let holders = self.ranked_holders(0).into_iter().filter(is_usable);
+            let holders = Vec::from_iter(holders.filter(|peer| !gap.keepers.contains(peer)));
+            let turns = holders.len().div_ceil(MOST_ASKED_AT_ONCE).max(1);
+            let holders = holders.chunks(MOST_ASKED_AT_ONCE).nth(round % turns).unwrap_or_default();
+            let ask = Message::Ask { key: self.key, parts: vec![index], waits: false };
+            let asked = gap.keepers.iter().chain(holders).copied().filter(is_usable);
+            said.extend(asked.map(|peer| (peer, ask.clone())));
+        }
+        if self.purpose.is_some() {
+            let (seats, first) =
+                (&peers.lines.seats, self.salt as u32 as usize + round * SOUGHT_AT_ONCE);
+            let ranks = (first..).take(SOUGHT_AT_ONCE.min(seats.count()));
+            let sought = ranks.map(|rank| seats.at_rank(rank % seats.count())).filter(is_usable);
+            let unknown = sought.filter(|peer| !self.holders.contains_key(peer));
+            said.extend(unknown.map(|peer| (peer, Message::Seek(self.key))));
+        }
+        asking.probes.spend(said.len() as f64, PROBES, now);
+        asking.said.extend(said);
+        self.next_probe = now + PROBE_RETRY.after(self.probes);
+        (self.probes, self.is_at_a_loss) = (self.probes + 1, false);
+    }
+}

@@ -1,0 +1,48 @@
+//! Every duration of this crate, with its reason.
+
+use lattice_link::{
+    Retry,
+    timers::{ms, secs},
+};
+use std::time::Duration;
+
+// Asking.
+
+/// Beyond a round trip, for a peer's queue and a busy loop at each end.
+pub const PATIENCE: Duration = ms(200);
+/// A peer that is sending other parts may be a liar that drips them.
+pub const LONGEST_EXTRA_PATIENCE: Duration = secs(2);
+/// For a keeper that lacks its part. The part is usually one hop away.
+pub const KEEPER_AWAITED_FOR: Duration = ms(150);
+/// Once all who may have a part have been asked for it.
+pub const CYCLES_APART: Duration = ms(300);
+/// Without any part in this time, the data is probably withheld, and only one part is asked for.
+pub const STALLED_AFTER: Duration = secs(2);
+/// Between such probes, and between questions for who has the whole.
+pub const PROBE_RETRY: Retry = Retry::between(ms(300), secs(2)).growing(125, 3);
+/// So much of the line's time is asked for at once. It fits the envelope's queue.
+pub const ASKED_AT_ONCE: Duration = ms(20);
+/// Until a limit that has held something back is tried again.
+pub const HELD_BACK_FOR: Duration = ms(4);
+
+// Peers.
+
+/// A peer that has left a request unanswered is asked last for this long.
+pub const STRUCK_FOR: Duration = secs(20);
+/// The link's round trips and its rate change slowly.
+pub const LINES_SHOWN_EVERY: Duration = ms(450);
+
+// Serving.
+
+/// By then the asker has asked again, if it still needs the part.
+pub const REQUEST_KEPT_FOR: Duration = secs(5);
+/// A block can wait at the door for a while before it is logged.
+pub const IDLE_PARTS_KEPT_FOR: Duration = secs(30);
+/// What is in the folder is quick to read again.
+pub const IDLE_COPY_KEPT_FOR: Duration = secs(3);
+/// Producers repeat a block every second or so, and its keepers rarely lose anything.
+pub const SPREADS_APART: Duration = secs(10);
+pub const SWEPT_EVERY: Duration = secs(1);
+/// A failed read may have been a passing fault.
+pub const DAMAGE_BELIEVED_FOR: Duration = secs(60);
+pub const WRITES_APART: Duration = secs(1);

@@ -1,0 +1,65 @@
+//! The node's part in carrying blocks' data: it shows the carrier the log, and lends it the link.
+
+use super::Node;
+use crate::NodeError;
+use lattice_carrier::{Key, Log, Porter};
+use lattice_ledger::{Ledger, OpenBlock};
+use lattice_protocol::{Digest, ValidatorId};
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::time::Instant;
+
+pub struct Carrying {
+    /// Until it runs.
+    porter: Option<Porter>,
+    /// The last state that it was shown.
+    shown: Digest,
+}
+
+impl Carrying {
+    pub fn new(porter: Porter) -> Self {
+        Self { porter: Some(porter), shown: Digest::default() }
+    }
+}
+
+struct OpenBlocks(Arc<Ledger>);
+
+impl Log for OpenBlocks {
+    fn keys(&self) -> BTreeSet<Key> {
+        self.0.open_blocks().flat_map(|open| Key::all_of(&open.block)).collect()
+    }
+
+    fn holders(&self, key: &Key) -> Vec<ValidatorId> {
+        let names_it = |open: &&OpenBlock| Key::all_of(&open.block).any(|it| it == *key);
+        let blocks = Vec::from_iter(self.0.open_blocks().filter(names_it));
+        self.0.seats().ids().filter(|&id| blocks.iter().any(|open| open.was_run_by(id))).collect()
+    }
+}
+
+impl Node {
+    /// For the caller to run on a thread of its own. Otherwise it shares the node's.
+    pub fn take_porter(&mut self) -> Option<Porter> {
+        self.carrying.porter.take()
+    }
+
+    pub(super) fn start_carrying(&mut self) {
+        self.take_porter().into_iter().for_each(|porter| drop(tokio::spawn(porter.run())));
+    }
+
+    pub(super) fn show_carrier(&mut self) {
+        let tip = self.chain.tip();
+        if std::mem::replace(&mut self.carrying.shown, tip.digest) != tip.digest {
+            let has_bytes = tip.ledger.open_blocks().any(|it| it.block.contents().next().is_some());
+            let log = || Arc::new(OpenBlocks(tip.ledger.clone())) as Arc<dyn Log>;
+            self.network.dock.show_log(has_bytes.then(log));
+        }
+    }
+
+    pub(super) fn tend_carrier(&mut self, now: Instant) -> Result<(), NodeError> {
+        let network = &mut self.network;
+        network.dock.show_lines(&network.link, self.seat.committee.seats(), now);
+        match network.dock.has_lost_its_porter() {
+            true => Err(NodeError::TaskDied("carrier")),
+            false => Ok(()),
+        }
+    }
+}
