@@ -2,7 +2,8 @@
 
 use super::Node;
 use crate::NodeError;
-use lattice_carrier::{Key, Log, Porter};
+use lattice_carrier::{Carrier, Key, Log, Porter, Purpose};
+use lattice_execution::{Fetch, Supply, Want};
 use lattice_ledger::{Ledger, OpenBlock};
 use lattice_protocol::{Digest, ValidatorId};
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,6 +19,14 @@ pub struct Carrying {
 impl Carrying {
     pub fn new(porter: Porter) -> Self {
         Self { porter: Some(porter), shown: Digest::default() }
+    }
+}
+
+pub struct LanesSupply(pub Carrier);
+
+impl Supply for LanesSupply {
+    fn fetch(&self, want: &Want) -> Fetch {
+        Box::pin(self.0.fetch(Key { shard: want.block.shard, content: want.content }, Purpose::Run))
     }
 }
 
