@@ -6,7 +6,7 @@ use lattice_execution::Executor;
 use lattice_protocol::{
     Committee, Digest, Genesis, MAX_AMOUNT, Member, PROTOCOL_VERSION, Parent, Rules, Succession,
 };
-use lattice_wording::{RulesTable, check_rules, tell};
+use lattice_wording::{DataRule, RulesTable, check_rules, tell};
 use serde::Serialize;
 use std::{
     fmt,
@@ -76,6 +76,9 @@ struct Founding {
     /// A TOML file with the keys of a scenario's [rules], such as depth = "3s"
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
+    /// Set a rule for blocks' bytes [default: longest_data=8MiB, data_kept=1h, data_quota=4MiB/s]
+    #[arg(long, value_name = "NAME=VALUE")]
+    data_rule: Vec<DataRule>,
     /// What `lattice probe` prints on the machine that the limits are meant for [default: this
     /// machine's figure]
     #[arg(long, value_name = "NS", value_parser = clap::value_parser!(u32).range(PROBES_NS))]
@@ -134,7 +137,7 @@ pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<
         name: args.name.clone(),
         testnet: false,
         rules: args.rules()?,
-        data: None,
+        data: DataRule::amend(&args.data_rule, <_>::default()),
         validators: args.members()?,
         stakes: args.stakes.clone(),
         producers: args.producers.iter().map(producer).collect::<anyhow::Result<_>>()?,

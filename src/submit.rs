@@ -156,7 +156,7 @@ fn submit(
     let answer = args.ask_in_time(&late, async |client| {
         await_node(client).await?;
         check_network(client, committee).await?;
-        Ok(follow(client, block, args.no_wait).await?)
+        Ok(follow(client, block, args).await?)
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
@@ -323,11 +323,16 @@ fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
 async fn follow(
     client: &Client,
     block: &Signed<Manifest>,
-    no_wait: bool,
+    args: &Args,
 ) -> Result<Answer, ClientError> {
     let (Manifest { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
+    let lacks_bytes = Cell::new(true);
     let submit = async || {
-        let receipt = client.submit_block(block).await?;
+        let unsent = |it: &Option<Named>| {
+            it.as_ref().filter(|_| lacks_bytes.get()).map(|it| it.bytes.to_vec().into())
+        };
+        let receipt = client.submit_block_with(block, unsent(&args.data), unsent(&args.code)).await?;
+        lacks_bytes.set(receipt.lacks_bytes);
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
             && !has_told.get()
@@ -340,7 +345,7 @@ async fn follow(
         Ok((receipt.status != Outcome::Pending).then_some(()))
     };
     repeat(ClientError::is_transient, submit).await?;
-    if no_wait {
+    if args.no_wait {
         return Ok(Answer::Logged(block.message.into()));
     }
     let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);

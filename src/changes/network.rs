@@ -427,7 +427,8 @@ pub fn subjects_of(change: &Change) -> impl Iterator<Item = String> + use<> {
     let shard = change.shard().map(|shard| format!("shard {shard}'s producer"));
     let rules = change.new_rules().map(|_| "the rules".into());
     let head = change.new_head().map(|it| format!("shard {}'s head", it.shard));
-    [key, address, shard, head, rules].into_iter().flatten()
+    let data = change.new_data_rules().map(|_| "the rules for data".into());
+    [key, address, shard, head, rules, data].into_iter().flatten()
 }
 
 /// The author's motion with these changes, unless one that passed after it undoes any. An open

@@ -88,7 +88,7 @@ async fn earlier_withdrawal(network: &Network, by: &Operator) -> anyhow::Result<
 impl Args {
     /// A command may have succeeded before, or while it ran. Gives that motion, while it is listed.
     fn earlier_success(&self, network: &Network) -> Option<Vec<Shown>> {
-        let stated = self.wishes.stated(&network.pending.coming_rules).ok();
+        let stated = self.wishes.stated(&network.pending).ok();
         // Changes of stakes and heads alone are never refused for that, and may well be meant a second time.
         let may_recur = |change: &Change| change.stake().is_some() || change.new_head().is_some();
         let stated = stated.filter(|it| !it.iter().all(may_recur));
@@ -111,12 +111,12 @@ impl Args {
             return earlier_withdrawal(network, by).await;
         }
         // Read once, or a change that passed meanwhile could be made a second time.
-        let wished = self.wishes.changes(&network.pending.coming_rules)?;
+        let wished = self.wishes.changes(&network.pending)?;
         let stakes = network.with_revisions(&wished).await?;
         let wishes = self.wishes.with_stakes(stakes);
         loop {
             let coming = network.pending.coming_rules.clone();
-            let changes = wishes.changes(&coming)?;
+            let changes = wishes.changes(&network.pending)?;
             let has_rules = changes.iter().any(|change| change.new_rules().is_some());
             self.check(network, by, &changes)?;
             let open =

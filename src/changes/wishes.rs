@@ -3,12 +3,12 @@
 use super::network::subjects_of;
 use crate::key_files::{PublicFile, parse_reachable};
 use anyhow::{Context, anyhow, bail, ensure};
-use lattice_api::wire::rule_values;
+use lattice_api::wire::{MotionPage, rule_values};
 use lattice_ledger::with_fitting_rules;
 use lattice_protocol::{
     Change, HeadChange, Identity, MAX_MOTION_CHANGES, Rules, StakeChange, ValidatorId,
 };
-use lattice_wording::{RulesTable, check_rules};
+use lattice_wording::{DataRule, RulesTable, check_rules};
 use std::collections::BTreeSet;
 
 #[derive(Clone, clap::Args)]
@@ -47,8 +47,11 @@ pub struct Wishes {
     /// Set backers, checkers, or a key of a scenario's [rules], such as depth=3s
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_rule)]
     rule: Vec<(String, String)>,
+    /// Set a rule for blocks' bytes, as in longest_data=8MiB, data_kept=1h or data_quota=4MiB/s
+    #[arg(long, value_name = "NAME=VALUE")]
+    data_rule: Vec<DataRule>,
     /// Withdraw the motion that this validator has open
-    #[arg(long, conflicts_with_all = ["seat", "keys", "address", "producer", "rule"])]
+    #[arg(long, conflicts_with_all = ["seat", "keys", "address", "producer", "rule", "data_rule"])]
     #[arg(conflicts_with_all = ["add_seat", "vacate_seat", "add_shard", "retire_shard", "head", "stake"])]
     pub withdraw: bool,
 }
@@ -173,10 +176,13 @@ impl Wishes {
     }
 
     /// Seats come first, so that a change of such a seat's stake is its new operator's.
-    pub fn changes(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
-        let changes = self.stated(coming)?;
+    pub fn changes(&self, pending: &MotionPage) -> anyhow::Result<Vec<Change>> {
+        let (changes, coming) = (self.stated(pending)?, &pending.coming_rules);
+        let is_idle = |it: &Change| {
+            it.new_rules() == Some(coming) || it.new_data_rules() == Some(pending.coming_data_rules)
+        };
         ensure!(
-            changes.iter().all(|change| change.new_rules() != Some(coming)),
+            !changes.iter().any(is_idle),
             "the rules are so already, or will be by a motion that has passed"
         );
         let wished = changes.len();
@@ -197,7 +203,7 @@ impl Wishes {
     }
 
     /// Without the rules that a new size needs.
-    pub fn stated(&self, coming: &Rules) -> anyhow::Result<Vec<Change>> {
+    pub fn stated(&self, pending: &MotionPage) -> anyhow::Result<Vec<Change>> {
         let retired = self.retire_shard.iter().map(|&shard| Change::RetireShard { shard });
         let mut shards = Vec::from_iter(self.add_shard.iter().cloned().chain(retired));
         shards.sort_by_key(Change::shard);
@@ -216,7 +222,11 @@ impl Wishes {
             ensure!(subjects.insert(subject.clone()), "{subject} is changed twice");
         }
         if !self.rule.is_empty() {
-            changes.push(Change::Rules(self.amend(coming)?));
+            changes.push(Change::Rules(self.amend(&pending.coming_rules)?));
+        }
+        if let Some(rules) = DataRule::amend(&self.data_rule, pending.coming_data_rules) {
+            rules.validate().map_err(|cause| anyhow!("the new rules are refused: {cause}"))?;
+            changes.push(rules.into());
         }
         Ok(changes)
     }

@@ -26,6 +26,7 @@ fn is_held(ledger: &Ledger, shard: u16) -> bool {
 pub fn is_own_fault(ledger: &Ledger, shard: u16) -> bool {
     let waiting = ledger.open_blocks_of(shard).filter(|open| open.waits_for_data());
     ledger.is_chain_held_up(shard)
+        || ledger.is_over_quota(shard)
         || waiting.count() >= OWN_PLACES
         || (shard < ledger.rules().shards && is_held(ledger, shard))
 }

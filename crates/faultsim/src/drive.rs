@@ -198,6 +198,10 @@ impl Disk for Drive {
         self.folder.set_len(file, len)
     }
 
+    fn block_files(&self) -> Arc<dyn lattice_store::BlockFiles> {
+        self.folder.block_files()
+    }
+
     fn sync(&self, file: DataFile) -> io::Result<()> {
         self.block(Some(file));
         self.folder.sync(file)

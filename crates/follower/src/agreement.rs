@@ -40,9 +40,9 @@ pub fn unanswered() -> ErrorBody {
 
 /// Other failures are about the upstream, which may have taken the request all the same.
 pub fn refusal<T>(answer: &Result<T, Failure>) -> Option<&ErrorBody> {
-    use ErrorCode::{BadSignature, Busy, Refused, SlotTaken, UnknownBlock};
+    use ErrorCode::{BadSignature, Busy, Refused, SlotTaken, TooLarge, UnknownBlock};
     let Err(Failure::Refused(it)) = answer else { return None };
-    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | UnknownBlock).then_some(it)
+    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | TooLarge | UnknownBlock).then_some(it)
 }
 
 /// The error that every upstream gave.

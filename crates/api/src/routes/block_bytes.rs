@@ -82,8 +82,9 @@ fn undecided(ledger: &Ledger, shard: u16, slot: u32) -> Option<Manifest> {
 }
 
 /// Whether only the producer can end the block's wait.
-pub fn are_lacking(api: &Api, ledger: &Ledger, block: &Manifest) -> bool {
-    let open = ledger.open_block(block.shard, block.slot);
+pub fn are_lacking(api: &Api, block: &Manifest) -> bool {
+    let settled = api.node.settled();
+    let open = settled.ledger.open_block(block.shard, block.slot);
     let is_held = |content| api.node.archive().blocks().has(&(block.shard, content));
     open.is_some_and(|it| it.waits_for_data()) && !block.contents().all(is_held)
 }

@@ -182,6 +182,7 @@ pub async fn list_motions(
         time_us: ledger.now_us(),
         era: history.succession().current().era(),
         coming_rules: ledger.coming_rules(),
+        coming_data_rules: ledger.coming_data_rules(),
         retired_shards: ledger.retired_shards().iter().copied().collect(),
         vacant_seats: ledger.seats().vacant().collect(),
         novices: ledger.novices().collect(),

@@ -1,17 +1,20 @@
 //! Blocks and reports from clients.
 
 use super::{
+    block_bytes,
     extract::{NoKeys, Query, Submission},
     receipts::{confirmed, shown},
 };
 use crate::{
     history::{History, Proved},
     overload,
+    parcel::{Parcel, WithQuery},
+    server::Peer,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt, WaitsFor},
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::StatusCode,
     response::{IntoResponse, Response},
@@ -24,20 +27,27 @@ use tokio::time::{Instant, timeout_at};
 type Answer = Result<Receipt, ErrorBody>;
 
 /// Submit a block, signed by its shard's producer
-#[utoipa::path(post, path = "/v1/blocks", tag = "submit", request_body = Signed<Manifest>,
+///
+/// To send its bytes with it, put the JSON on one line in the header `Lattice-Block`, and the bytes in the body.
+#[utoipa::path(post, path = "/v1/blocks", tag = "submit",
+    request_body(content((Signed<Manifest> = "application/json"), (Vec<u8> = "application/octet-stream"))),
+    params(WithQuery, ("Lattice-Block" = Option<String>, Header, nullable = false, description = "The signed block, if the body holds its bytes")),
     responses(
         (status = 200, description = "`counted` or `repeat`: it will get a verdict", body = Receipt),
         (status = 202, description = "`pending`: send it again. With `\"waits_for\": \"data\"` it is in the log, but may lapse. With `\"parent\"` it waits for an ancestor", body = Receipt),
         (status = 403, description = "`bad-signature`", body = ErrorBody),
         (status = 409, description = "`slot-taken`: another block has this shard and slot", body = ErrorBody),
+        (status = 413, description = "`too-large`: the bytes are longer than the block says, or than the rules allow", body = ErrorBody),
         (status = 422, description = "`refused` by the ledger", body = ErrorBody),
     ),
 )]
 pub async fn submit_block(
     State(api): State<Api>,
-    _: Query<NoKeys>,
-    Submission(block): Submission<Signed<Manifest>>,
+    Extension(client): Extension<Peer>,
+    parcel: Parcel,
 ) -> Result<Receipt, ErrorBody> {
+    let block = parcel.block;
+    block_bytes::take(&api, client, parcel).await?;
     let attempt = async |deadline| {
         let receipt = take_block(&api, block, deadline).await?;
         // A client sends it again as soon as it has this answer.
@@ -53,7 +63,8 @@ pub async fn submit_block(
     {
         api.note_turned_away();
     }
-    answer
+    let lacks_bytes = block_bytes::are_lacking(&api, &block.message);
+    answer.map(|receipt| Receipt { lacks_bytes: lacks_bytes && receipt.status == Outcome::Pending, ..receipt })
 }
 
 /// Submit a report, signed by its validator
@@ -196,7 +207,7 @@ fn standing_of_block(verdict: &Verdict, block: BlockRef) -> Admissibility {
 }
 
 /// By the keys in force.
-fn authenticate(history: &Proved, entry: &Entry) -> Result<(), ErrorBody> {
+pub(super) fn authenticate(history: &Proved, entry: &Entry) -> Result<(), ErrorBody> {
     let checked = history.succession().current().verify_entry(entry);
     checked.map_err(|cause| ErrorCode::BadSignature.because(cause))
 }
@@ -247,7 +258,7 @@ async fn settle(
     answer.map_err(|busy| ErrorCode::Busy.because(busy))
 }
 
-fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Receipt, ErrorBody> {
+pub(super) fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Receipt, ErrorBody> {
     let fail = |code: ErrorCode, cause: &dyn Display| {
         code.because(format!("shard {}, slot {}: {cause}", block.shard, block.slot))
     };
@@ -269,7 +280,9 @@ fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Rece
                 Refusal::ChainHeldUp
                 | Refusal::ShardBusy
                 | Refusal::ShardInDebt
+                | Refusal::ShardOverQuota
                 | Refusal::ShardLacksData => ErrorCode::Busy,
+                Refusal::TooLong(_) => ErrorCode::TooLarge,
                 _ => ErrorCode::Refused,
             };
             return Err(fail(code, &refusal));

@@ -65,6 +65,9 @@ pub struct MotionPage {
     pub motions: Vec<MotionEntry>,
     /// The rules once all that has passed is in force. A new set of rules starts from these.
     pub coming_rules: Rules,
+    /// Likewise, those for blocks' data and code.
+    #[serde(default)]
+    pub coming_data_rules: lattice_protocol::DataRules,
     /// The seats whose new holders have yet to say that they hold the whole history.
     #[serde(default)]
     pub novices: Vec<ValidatorId>,

@@ -122,6 +122,10 @@ impl Disk for Volume {
         self.disk.set_len(file, len)
     }
 
+    fn block_files(&self) -> Arc<dyn lattice_store::BlockFiles> {
+        self.disk.block_files()
+    }
+
     fn sync(&self, file: DataFile) -> io::Result<()> {
         self.disk.sync(file)
     }
