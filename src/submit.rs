@@ -331,7 +331,8 @@ async fn follow(
         let unsent = |it: &Option<Named>| {
             it.as_ref().filter(|_| lacks_bytes.get()).map(|it| it.bytes.to_vec().into())
         };
-        let receipt = client.submit_block_with(block, unsent(&args.data), unsent(&args.code)).await?;
+        let receipt =
+            client.submit_block_with(block, unsent(&args.data), unsent(&args.code)).await?;
         lacks_bytes.set(receipt.lacks_bytes);
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))

@@ -5,7 +5,7 @@ mod pools;
 pub use pools::{TlsError, pool_for};
 
 use crate::{
-    Load, BlockPart, hedging,
+    BlockPart, Load, hedging,
     limits::{self, HEAD_BYTES},
     position::{HISTORY_HEADER, HistoryTag, UNNAMED},
     wire::{
@@ -234,7 +234,12 @@ impl Client {
     }
 
     /// Unchecked: compare [`lattice_protocol::Content::of`] with what the block's statement names.
-    pub async fn block_bytes(&self, shard: u16, slot: u32, part: BlockPart) -> Result<Bytes, ClientError> {
+    pub async fn block_bytes(
+        &self,
+        shard: u16,
+        slot: u32,
+        part: BlockPart,
+    ) -> Result<Bytes, ClientError> {
         let request = self.get(&format!("/v1/blocks/{shard}/{slot}/{}", part.name()));
         let time = limits::time_to_send(lattice_protocol::MAX_CONTENT_BYTES);
         Ok(self.send_once(request.timeout(ANSWER_PATIENCE + time)).await?.bytes().await?)

@@ -49,7 +49,9 @@ impl BlockPart {
 
     fn of(self, block: Option<Manifest>) -> Result<Content, ErrorBody> {
         let content = block.and_then(|it| if self == Self::Data { it.data } else { it.code });
-        content.ok_or_else(|| ErrorCode::NotFound.because(format!("the block names no {}", self.name())))
+        content.ok_or_else(|| {
+            ErrorCode::NotFound.because(format!("the block names no {}", self.name()))
+        })
     }
 }
 
@@ -86,7 +88,8 @@ impl Download {
         }
         let room = desk.shares.transfers.download(client, self.content.bytes())?;
         // A producer chose the bytes, so no browser may take them for a page.
-        let kind = [(CONTENT_TYPE, "application/octet-stream"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
+        let kind =
+            [(CONTENT_TYPE, "application/octet-stream"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
         Ok((headers, kind, Extension(Accounted), room.cover(fetch.await?)).into_response())
     }
 }

@@ -94,7 +94,8 @@ impl With {
     fn parts_of(self, block: &Manifest) -> Result<Vec<(&'static str, Content)>, ErrorBody> {
         let all = [("data", block.data), ("code", block.code)];
         let named = |&(name, content): &(&'static str, Option<Content>)| {
-            let cause = || bad(format!("the block names no {name}; `with` says what the body holds"));
+            let cause =
+                || bad(format!("the block names no {name}; `with` says what the body holds"));
             content.map(|it| (name, it)).ok_or_else(cause)
         };
         let brought = match self {

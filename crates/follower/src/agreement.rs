@@ -42,7 +42,8 @@ pub fn unanswered() -> ErrorBody {
 pub fn refusal<T>(answer: &Result<T, Failure>) -> Option<&ErrorBody> {
     use ErrorCode::{BadSignature, Busy, Refused, SlotTaken, TooLarge, UnknownBlock};
     let Err(Failure::Refused(it)) = answer else { return None };
-    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | TooLarge | UnknownBlock).then_some(it)
+    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | TooLarge | UnknownBlock)
+        .then_some(it)
 }
 
 /// The error that every upstream gave.

@@ -47,9 +47,7 @@ async fn forward(
 ) -> Result<Reply, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
     let place = follower.places.take(client, errand)?;
-    agreed(
-        &route.ask(Some(place), |upstream| fill(upstream.post(uri.path())), |_| false).await?,
-    )
+    agreed(&route.ask(Some(place), |upstream| fill(upstream.post(uri.path())), |_| false).await?)
 }
 
 /// `None` unless the follower has a verdict for the entry's slot.
@@ -100,7 +98,8 @@ async fn take<Fill: Fn(RequestBuilder) -> RequestBuilder>(
     body: impl AsyncFnOnce(bool) -> Result<Fill, ErrorBody>,
 ) -> Result<Response, ErrorBody> {
     let is_signed = follower.held().succession.current().verify_entry(&entry).is_ok();
-    if is_signed && let Some(receipt) = proved_receipt(follower, &entry)?.filter(|it| !it.uncertain) {
+    if is_signed && let Some(receipt) = proved_receipt(follower, &entry)?.filter(|it| !it.uncertain)
+    {
         return Ok(receipt.into_response());
     }
     // Only a validator knows former keys, and the reports that an undisputed verdict leaves out.

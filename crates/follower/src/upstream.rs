@@ -145,7 +145,8 @@ impl Upstream {
         query: StretchQuery,
         time: Duration,
     ) -> Result<T, Failure> {
-        let body = body(self.get("/v1/history").query(&query).timeout(time), SILENCE, ANSWER_BYTES).await?;
+        let body = body(self.get("/v1/history").query(&query).timeout(time), SILENCE, ANSWER_BYTES)
+            .await?;
         postcard::from_bytes(&body).map_err(|_| Failure::Garbled)
     }
 }
@@ -167,7 +168,11 @@ pub async fn bytes(request: RequestBuilder, length: usize) -> Result<Vec<u8>, Fa
     body(request.timeout(patience + time_to_send(length)), patience, length.max(BODY_BYTES)).await
 }
 
-async fn body(request: RequestBuilder, patience: Duration, most_bytes: usize) -> Result<Vec<u8>, Failure> {
+async fn body(
+    request: RequestBuilder,
+    patience: Duration,
+    most_bytes: usize,
+) -> Result<Vec<u8>, Failure> {
     let silent = |_| Failure::Silent(format!("it has been silent for {patience:?}"));
     let (mut response, mut body) =
         (timeout(patience, request.send()).await.map_err(silent)??, Vec::new());

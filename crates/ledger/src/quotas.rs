@@ -83,8 +83,8 @@ impl Ledger {
 
     /// As they will be once all that has passed is in force.
     pub fn coming_data_rules(&self) -> DataRules {
-        let coming = self.governance.coming_changes().filter_map(Change::new_data_rules);
-        coming.last().unwrap_or(self.data_rules())
+        let mut coming = self.governance.coming_changes().filter_map(Change::new_data_rules);
+        coming.next_back().unwrap_or(self.data_rules())
     }
 
     /// E8

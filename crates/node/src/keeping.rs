@@ -55,7 +55,8 @@ impl Sweeper {
     pub fn tend(&mut self, node: &Handle) {
         let (archive, ledger) = (node.archive().clone(), node.settled().ledger.clone());
         let now_us = ledger.now_us();
-        if self.swept_us.is_some_and(|it| it.abs_diff(now_us) < ROUNDS_APART_US) || !node.is_ready() {
+        if self.swept_us.is_some_and(|it| it.abs_diff(now_us) < ROUNDS_APART_US) || !node.is_ready()
+        {
             return;
         }
         self.swept_us = Some(now_us);
@@ -63,7 +64,8 @@ impl Sweeper {
             return;
         }
         node.archive().blocks().in_background(move |folder| {
-            let named = ledger.undecided_blocks().flat_map(|it| it.contents().map(|c| (it.shard, c)));
+            let named =
+                ledger.undecided_blocks().flat_map(|it| it.contents().map(|c| (it.shard, c)));
             let outlook = Outlook {
                 now_us,
                 verdict_count: ledger.verdict_count(),

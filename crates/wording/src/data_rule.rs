@@ -22,11 +22,15 @@ impl FromStr for DataRule {
         };
         match text.split_once('=') {
             Some(("longest_data", value)) => size(value).map(Self::LongestBytes),
-            Some(("data_quota", value)) => size(value.trim_end_matches("/s")).map(Self::BytesPerSecond),
+            Some(("data_quota", value)) => {
+                size(value.trim_end_matches("/s")).map(Self::BytesPerSecond)
+            }
             Some(("data_kept", value)) => {
                 let time = parse_period(value).map_err(|cause| cause.to_string())?;
                 let seconds = time.as_secs().try_into().ok().filter(|_| time.subsec_nanos() == 0);
-                seconds.map(Self::KeptSeconds).ok_or(format!("{value:?} is not a time in whole seconds"))
+                seconds
+                    .map(Self::KeptSeconds)
+                    .ok_or(format!("{value:?} is not a time in whole seconds"))
             }
             _ => Err("it must be like longest_data=8MiB, data_kept=1h or data_quota=4MiB/s".into()),
         }

@@ -26,7 +26,11 @@ use lattice_protocol::{Entry, Manifest, Signed};
 use tokio::time::timeout;
 
 /// Keeps and spreads the bytes that come with a block, if the log has or may take that block.
-pub async fn take(api: &Api, client: Peer, Parcel { block, unread }: Parcel) -> Result<(), ErrorBody> {
+pub async fn take(
+    api: &Api,
+    client: Peer,
+    Parcel { block, unread }: Parcel,
+) -> Result<(), ErrorBody> {
     let (shard, folder) = (block.message.shard, api.node.archive().blocks());
     let Some(unread) = unread else {
         // The block may wait at the door for longer than bytes stay that nothing names.
@@ -57,7 +61,9 @@ fn are_wanted(api: &Api, signed: Signed<Manifest>) -> Result<bool, ErrorBody> {
     let (ledger, Manifest { shard, slot, .. }) = (history.ledger(), block);
     let standing = ledger.admissibility(&entry);
     if standing == Admissibility::Repeat {
-        return Ok(undecided(ledger, shard, slot).is_some() && authenticate(&history, &entry).is_ok());
+        return Ok(
+            undecided(ledger, shard, slot).is_some() && authenticate(&history, &entry).is_ok()
+        );
     } else if !standing.may_count() && history.find(shard, slot)?.is_some() {
         return Ok(false);
     }

@@ -49,7 +49,9 @@ pub async fn confirmed<T, Attempt: Future<Output = Result<T, ErrorBody>>>(
     use ErrorCode::{BadSignature, Refused, TooLarge, UnknownBlock};
     let deadline = Instant::now() + RECEIPT_TIMEOUT;
     let refusal = match attempt(deadline).await {
-        Err(error) if matches!(error.code, BadSignature | Refused | TooLarge | UnknownBlock) => error,
+        Err(error) if matches!(error.code, BadSignature | Refused | TooLarge | UnknownBlock) => {
+            error
+        }
         answer => return answer,
     };
     match timeout_at(deadline, current(api)).await {

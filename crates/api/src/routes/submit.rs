@@ -64,7 +64,10 @@ pub async fn submit_block(
         api.note_turned_away();
     }
     let lacks_bytes = block_bytes::are_lacking(&api, &block.message);
-    answer.map(|receipt| Receipt { lacks_bytes: lacks_bytes && receipt.status == Outcome::Pending, ..receipt })
+    answer.map(|receipt| Receipt {
+        lacks_bytes: lacks_bytes && receipt.status == Outcome::Pending,
+        ..receipt
+    })
 }
 
 /// Submit a report, signed by its validator
@@ -258,7 +261,10 @@ async fn settle(
     answer.map_err(|busy| ErrorCode::Busy.because(busy))
 }
 
-pub(super) fn receipt(block: BlockRef, admissibility: Option<Admissibility>) -> Result<Receipt, ErrorBody> {
+pub(super) fn receipt(
+    block: BlockRef,
+    admissibility: Option<Admissibility>,
+) -> Result<Receipt, ErrorBody> {
     let fail = |code: ErrorCode, cause: &dyn Display| {
         code.because(format!("shard {}, slot {}: {cause}", block.shard, block.slot))
     };

@@ -193,7 +193,8 @@ impl Admission {
 
     async fn account_for(&self, peer: Peer, response: Response) -> Result<Response, ErrorBody> {
         let size = response.body().size_hint().lower() as usize;
-        if size <= limits::LARGE_ANSWER_BYTES || response.extensions().get::<Accounted>().is_some() {
+        if size <= limits::LARGE_ANSWER_BYTES || response.extensions().get::<Accounted>().is_some()
+        {
             return Ok(response);
         }
         let lease = self.unsent.lease(peer, size).ok_or_else(|| {

@@ -11,10 +11,13 @@ use std::{
     sync::{Arc, Mutex, Weak},
 };
 
+/// The lengths of bodies, each for as long as its [`Room`] lasts.
+type Shares = Vec<Weak<usize>>;
+
 pub struct Transfers {
     uploads: Leases,
     /// Behind a proxy or a follower, many shards share an address.
-    by_shard: Mutex<HashMap<(Peer, u16), Vec<Weak<usize>>>>,
+    by_shard: Mutex<HashMap<(Peer, u16), Shares>>,
     /// Apart, so that no reader can keep a producer out.
     downloads: Leases,
 }
@@ -84,7 +87,8 @@ mod tests {
     #[test]
     fn a_shard_that_floods_leaves_room_for_another_at_its_address() {
         let (transfers, proxy) = (Transfers::default(), IpAddr::from([192, 0, 2, 1]).into());
-        let flood = || Vec::from_iter(std::iter::from_fn(|| transfers.upload(proxy, 0, 8 << 20).ok()));
+        let flood =
+            || Vec::from_iter(std::iter::from_fn(|| transfers.upload(proxy, 0, 8 << 20).ok()));
         let rooms = flood();
         assert_eq!(rooms.len(), SHARD_UPLOADED_BYTES / (8 << 20));
         assert!(transfers.upload(proxy, 1, 8 << 20).is_ok());

@@ -25,7 +25,9 @@ pub async fn receive(path: &str, body: Body) -> Result<Bytes, ErrorBody> {
     body.map_err(|rejection| match rejection.status() {
         StatusCode::PAYLOAD_TOO_LARGE => {
             let advice = match path {
-                "/v1/blocks" => "; to send a block's bytes, put the block in the header Lattice-Block",
+                "/v1/blocks" => {
+                    "; to send a block's bytes, put the block in the header Lattice-Block"
+                }
                 _ => "",
             };
             ErrorCode::TooLarge.because(format!("the body is over {most_bytes} bytes{advice}"))

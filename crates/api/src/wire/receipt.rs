@@ -42,7 +42,15 @@ pub struct Receipt {
 impl Receipt {
     pub fn pending(block: BlockRef) -> Self {
         let (conflicting, uncertain, waits_for, lacks_bytes, hint) = <_>::default();
-        Self { status: Outcome::Pending, block, conflicting, uncertain, waits_for, lacks_bytes, hint }
+        Self {
+            status: Outcome::Pending,
+            block,
+            conflicting,
+            uncertain,
+            waits_for,
+            lacks_bytes,
+            hint,
+        }
     }
 }
 

@@ -70,7 +70,10 @@ impl State {
         let ledger = FrozenLedger::genesis(genesis).map(Hashed::Frozen).unwrap_or_else(|| {
             let ledger = Ledger::new(&genesis.rules).with_reference(genesis.reference_probe_ns);
             Hashed::Current(Arc::new(
-                ledger.with_stakes(&genesis.stakes).with_heads(&genesis.heads).with_data_rules(genesis.data),
+                ledger
+                    .with_stakes(&genesis.stakes)
+                    .with_heads(&genesis.heads)
+                    .with_data_rules(genesis.data),
             ))
         });
         Self::at(header, ledger, verdicts, now)

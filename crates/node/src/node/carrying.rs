@@ -1,7 +1,7 @@
 //! The node's part in carrying blocks' data: it shows the carrier the log, and lends it the link.
 
 use super::Node;
-use crate::NodeError;
+use crate::{NodeError, keeping::Sweeper};
 use lattice_carrier::{Carrier, Key, Log, Porter, Purpose};
 use lattice_execution::{Fetch, Supply, Want};
 use lattice_ledger::{Ledger, OpenBlock};
@@ -14,11 +14,12 @@ pub struct Carrying {
     porter: Option<Porter>,
     /// The last state that it was shown.
     shown: Digest,
+    sweeper: Sweeper,
 }
 
 impl Carrying {
     pub fn new(porter: Porter) -> Self {
-        Self { porter: Some(porter), shown: Digest::default() }
+        Self { porter: Some(porter), shown: Digest::default(), sweeper: Sweeper::default() }
     }
 }
 
@@ -64,6 +65,7 @@ impl Node {
     }
 
     pub(super) fn tend_carrier(&mut self, now: Instant) -> Result<(), NodeError> {
+        self.carrying.sweeper.tend(&self.clients.handle);
         let network = &mut self.network;
         network.dock.show_lines(&network.link, self.seat.committee.seats(), now);
         match network.dock.has_lost_its_porter() {
