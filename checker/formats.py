@@ -109,7 +109,11 @@ def network_id(genesis: Json) -> bytes:
     stakes = b"".join(struct.pack(">Q", stake) for stake in genesis.get("stakes", []))
     unlinked = sha256(b"lattice-staked-genesis" + unstaked + stakes) if stakes else unstaked
     heads = b"".join(struct.pack(">H", s) + head for s, head in first_heads(genesis).items())
-    return sha256(b"lattice-linked-genesis" + unlinked + heads) if heads else unlinked
+    linked = sha256(b"lattice-linked-genesis" + unlinked + heads) if heads else unlinked
+    if "data" not in genesis:
+        return linked
+    data = {"longest_bytes": 8 << 20, "kept_s": 3600, "bytes_per_s": 4 << 20} | genesis["data"]
+    return sha256(b"lattice-data-genesis" + linked + struct.pack(">3I", *data.values()))
 
 
 def parent_bytes(parent: Json) -> bytes:
@@ -124,10 +128,11 @@ def first_heads(genesis: Json) -> dict[int, bytes]:
 
 def block_bytes(block: Json) -> bytes:
     numbers = struct.pack(">HIQ", *place(block), block["units"])
-    parent = b"\x01" + parent_bytes(block["parent"]) if "parent" in block else b""
-    code = block.get("code")
-    code = b"\x03" + struct.pack(">I", code["length"]) + raw(code["root"]) if code else b""
-    return numbers + raw(block["salt"]) + raw(block["result"]) + parent + code
+    parts = b"\x01" + parent_bytes(block["parent"]) if "parent" in block else b""
+    for tag, name in ((2, "data"), (3, "code")):
+        if name in block:
+            parts += struct.pack(">BI", tag, block[name]["length"]) + raw(block[name]["root"])
+    return numbers + raw(block["salt"]) + raw(block["result"]) + parts
 
 
 def block_digest(block: Json) -> str:

@@ -94,10 +94,27 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify_heads(genesis, linked["heads"] | {"heads": heads})
 
-    def test_a_block_names_its_code(self) -> None:
+    def test_a_networks_id_covers_its_rules_for_data(self) -> None:
+        vector = VECTORS["data_rules"]
+        genesis = VECTORS["genesis"] | {"data": vector["data"]}
+        self.assertEqual(client.network_id(genesis).hex(), vector["network"])
+
+    def test_data_is_sent_again_only_if_the_node_lacks_it(self) -> None:
+        pending = {"status": "pending"}
+        answers = [None, pending, pending | {"lacks_bytes": True}, {"status": "repeat"}]
+        with (
+            mock.patch("client.request", side_effect=[*answers, VECTORS["verdict"]]) as request,
+            mock.patch("time.sleep"),
+        ):
+            client.await_verdict("", VECTORS["block"]["json"], 0, b"data")
+        sent = [call.args[2] for call in request.call_args_list[:4]]
+        self.assertEqual(sent, [b"data", b"data", b"", b"data"])
+
+    def test_a_block_names_its_data_and_code(self) -> None:
         vector = VECTORS["with_code"]
         block, statement = vector["json"]["message"], bytes.fromhex(vector["statement"])
         self.assertEqual(client.content_of(bytes(range(251)) * 200), block["code"])
+        self.assertEqual(client.content_of(b"data"), block["data"])
         self.assertEqual(client.block_statement(block), statement)
         verdict = {"extension": f"00{statement.hex()}", "digest": client.sha256(statement).hex()}
         self.assertEqual(client.block_of(verdict), block)

@@ -355,3 +355,43 @@ async fn a_motion_makes_a_shard_a_chain_whose_head_a_follower_proves() {
     set_head(&homes.folder);
     homes.folder.says(&submit(0, 5, &state), 0, "accept");
 }
+
+#[tokio::test]
+async fn bytes_go_in_through_a_follower_and_outlast_every_restart_for_their_time() {
+    use lattice_api::{BlockPart, wire::ErrorCode};
+    let mut homes = Homes::started();
+    let _follower = follow(&homes, NEAR, &[0, 1]);
+    let addresses = [0, NEAR].map(|node| homes.address(node).to_string());
+    let at = |node: usize, command: &str| format!("{command} --node {}", addresses[node]);
+    let submit = |slot| at(1, &format!("submit --key p.key --slot {slot} --units 9 --data bytes"));
+    let data = "0123456789".repeat(200_000);
+    homes.folder.write("bytes", &data);
+    homes.folder.says(&submit(1), 0, "accept");
+    homes.folder.says(&format!("{} --result {}", submit(2), "00".repeat(32)), 1, "reject");
+    let get = async |api: &Client, slot| api.block_bytes(0, slot, BlockPart::Data).await;
+    assert_eq!(get(&homes.client(NEAR), 2).await.unwrap_err().code(), Some(ErrorCode::NotKept));
+
+    // One at a time, so that none has them in memory.
+    for node in 0..4 {
+        homes.kill(node);
+        homes.start(node);
+        homes.until(node, async |api| Some(api.status().await.ok()?.ready)).await;
+    }
+    for node in [0, 1, 2, 3, NEAR] {
+        homes.until(node, async |api| Some(get(api, 1).await.ok()? == data)).await;
+    }
+
+    let wish = "propose --key 0/v.key --data-rule data_kept=1s --data-rule longest_data=1MB";
+    let mut shown = homes.folder.json(&at(0, wish), 0);
+    let motion: Motion = serde_json::from_value(shown["motion"].take()).unwrap();
+    for by in 1..4 {
+        homes.folder.run(&at(0, &format!("approve {} --key {by}/v.key", motion.id())), 0);
+    }
+    homes.folder.run(&at(0, "pending --wait"), 0);
+    homes.folder.says(&submit(3), 2, "longer than the 1000000 bytes");
+    homes.folder.write("bytes", "short");
+    homes.folder.says(&submit(3), 0, "accept");
+    let is_gone = async |api: &Client| Some(get(api, 3).await.err()?.code()? == ErrorCode::NotKept);
+    homes.until(NEAR, is_gone).await;
+    assert_eq!(get(&homes.client(NEAR), 1).await.unwrap(), data);
+}

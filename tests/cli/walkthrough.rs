@@ -116,10 +116,12 @@ fn repeats_mistakes_and_restarts_end_as_the_manual_says() {
 #[ignore = "needs the Python packages that .ci/run installs"]
 fn the_python_example_gets_a_proved_verdict() {
     let example = repository("examples/client.py");
-    let arguments = "--node http://127.0.0.1:7700 --key producer/shard0.key --slot 2";
+    let arguments =
+        "--node http://127.0.0.1:7700 --key producer/shard0.key --slot 2 --data genesis.json";
     let step = format!("python '{}' {arguments}", example.display());
     let printed = follow_the_manual(&Folder::new(), &step);
     assert!(printed.contains("slot 2: accept, and the proof holds"), "{printed}");
+    assert!(printed.contains("the node gives back its"), "{printed}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ pub use scrape::{Reading, Scrape};
 use crate::wire::{Status, ValidatorEntry, word};
 use lattice_execution::Fault;
 use lattice_ledger::{AlarmKind, Effects};
-use lattice_node::Wait;
+use lattice_node::{Handle, Wait};
 use lattice_protocol::{Decision, PROTOCOL_VERSION, ValidatorId};
 use prometheus::{
     Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, core::Collector,
@@ -168,7 +168,7 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
         ("lattice_peers_detoured", "Validators that answer only through others.", whole(node.peers_detoured)),
         ("lattice_peers_shunned_total", "Times that a peer sent what no honest node would.", whole(node.peers_shunned)),
         ("lattice_snapshots_installed_total", "Snapshots taken from peers to catch up.", whole(node.snapshots_installed)),
-        ("lattice_data_bytes", "The size of the data folder.", data_bytes.and_then(whole)),
+        ("lattice_data_bytes", "The size of the data folder, without blocks' data and code.", data_bytes.and_then(whole)),
         ("lattice_missing_verdicts", "Old verdicts that the node has yet to fetch.", whole(status.missing_verdicts)),
         ("lattice_pending_entries", "Own and clients' entries that are not final yet.", whole(node.entries_pending)),
         ("lattice_open_blocks", "Blocks without a verdict.", whole(status.open_blocks as u64)),
@@ -215,11 +215,30 @@ fn readings(status: &Status, own: &ValidatorEntry, data_bytes: Option<u64>) -> V
     ]
 }
 
+#[rustfmt::skip]
+pub(crate) fn carrying_readings(node: &Handle) -> [Reading; 9] {
+    let (folder, carrier) = (node.archive().blocks().bytes(), node.carrier().figures());
+    let ledger = &node.settled().ledger;
+    let over_quota = (0..ledger.rules().shards).filter(|&shard| ledger.is_over_quota(shard));
+    [
+        ("lattice_kept_bytes", "The size of the folder of blocks' data and code.", whole(folder.all)),
+        ("lattice_kept_files", "The files in it.", whole(folder.files)),
+        ("lattice_kept_loose_bytes", "Those of its bytes that no open or accepted block names.", whole(folder.loose)),
+        ("lattice_shards_over_quota", "Shards that have used up their quota of bytes.", whole(over_quota.count() as u64)),
+        ("lattice_carrier_sent_bytes_total", "Blocks' bytes sent to validators.", whole(carrier.bytes_sent)),
+        ("lattice_carrier_received_bytes_total", "Blocks' bytes received from validators.", whole(carrier.bytes_received)),
+        ("lattice_carrier_wasted_bytes_total", "Those that were here already, or no longer wanted.", whole(carrier.bytes_wasted)),
+        ("lattice_carrier_memory_bytes", "Blocks' bytes that are held in memory for validators.", whole(carrier.bytes_in_memory)),
+        ("lattice_carrier_bad_messages_total", "Pieces that did not match their root, and unreadable messages.", whole(carrier.bad_messages)),
+    ]
+}
+
 pub(crate) fn of_validator(
     totals: &Totals,
     status: &Status,
     validators: &[ValidatorEntry],
     data_bytes: Option<u64>,
+    carrying: [Reading; 9],
 ) -> Scrape {
     let own = &ValidatorEntry::among(validators, status.validator);
     let vacant = validators.iter().filter(|it| it.vacant).count() as f64;
@@ -228,6 +247,7 @@ pub(crate) fn of_validator(
         readings(status, own, data_bytes)
             .into_iter()
             .chain([vacant])
+            .chain(carrying)
             .chain(common_readings(status)),
     );
     let by_flag = |name, help| scrape.gauges(name, help, &["flag"]);

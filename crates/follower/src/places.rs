@@ -1,7 +1,7 @@
 //! Bounds the requests that are under way for clients, and so their rate.
 //!
-//! A validator gives one address 384 connections and 2,000 points a second. These take up to 340
-//! and 1,664, which leaves the rest for the follower's polls, proofs and questions.
+//! A validator gives one address 384 connections and 2,000 points a second. These take up to 352
+//! and 1,600, which leaves the rest for the follower's polls, proofs and questions.
 
 use crate::timers::LEAST_FORWARDING;
 use lattice_api::{
@@ -64,7 +64,7 @@ pub struct Places {
 
 impl Default for Places {
     fn default() -> Self {
-        let [entries, spare, petitions, unsigned, bytes] = [224, 48, 32, 32, 4]
+        let [entries, spare, petitions, unsigned, bytes] = [224, 48, 32, 32, 16]
             .map(|capacity| Leases::new(Allowance { capacity, reserved_share: 4 }));
         Self { entries, spare, petitions, unsigned, bytes, signers: Mutex::default() }
     }

@@ -23,6 +23,9 @@ const MARK: &str = "read-";
 /// Bytes leave the journal this much of its volume, or a twentieth if that is less, since a node stops
 /// when its journal cannot grow.
 const RESERVE_BYTES: u64 = 1 << 30;
+/// A shard leaves a byte free for every so many that it has. On a disk that is too small for the quotas,
+/// the largest shards then run out first.
+const TAKEN_FOR_EACH_FREE: u64 = 3;
 /// A node that has jumped to a snapshot fetches the verdicts between within seconds.
 const LONGEST_GAP_US: u64 = 60_000_000;
 const VERDICTS_A_ROUND: u64 = 20_000;
@@ -131,8 +134,9 @@ impl BlockFolder {
         if self.renew(part) {
             return Ok(());
         }
+        let left_free = self.holdings.lock().bytes_of(part.0) / TAKEN_FOR_EACH_FREE;
         let is_short = |Space { free_bytes, total_bytes }| {
-            free_bytes < part.1.room() + RESERVE_BYTES.min(total_bytes / 20)
+            free_bytes < part.1.room() + left_free + RESERVE_BYTES.min(total_bytes / 20)
         };
         if self.disk.space().is_some_and(is_short) {
             return Err(io::ErrorKind::StorageFull.into());
@@ -219,7 +223,9 @@ impl BlockFolder {
         self.files.sync_names()?;
         match reading.mark.take() {
             Some(old) => self.files.rename(&old, &mark)?,
-            None => self.files.write(&mark, &Bytes::new())?,
+            None => {
+                self.files.write(&mark, &Bytes::new()).and_then(|()| self.files.sync_names())?
+            }
         }
         (reading.mark, reading.marked_us) = (Some(mark), now_us);
         Ok(())

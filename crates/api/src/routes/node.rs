@@ -91,6 +91,7 @@ pub async fn get_metrics(
     // In this order, so that a node that is ready is not shown with the ledger from before.
     let status = api.status();
     let validators = ValidatorEntry::all(History::of(&api.node).ledger());
-    let scrape = metrics::of_validator(&api.totals, &status, &validators, data_bytes);
+    let carrying = metrics::carrying_readings(&api.node);
+    let scrape = metrics::of_validator(&api.totals, &status, &validators, data_bytes, carrying);
     scrape.with_shards(&shards).into_response()
 }

@@ -87,7 +87,7 @@ fn cost(method: &Method, path: &str) -> u32 {
         "/v1/proofs" | "/v1/shards" => 20,
         _ if method == Method::POST => 1,
         "/health" | "/live" => 1,
-        _ if BlockPart::is_in(path) => 20,
+        _ if BlockPart::is_in(path) => 4,
         _ if path.starts_with("/v1/blocks/") => 1,
         "/v1/verdicts" | "/v1/reports" | "/v1/validators" | "/v1/genesis" | "/v1/events" => 20,
         "/v1/motions" | "/v1/handovers" | "/v1/stakes" | "/v1/work" | "/v1/heads"

@@ -1,6 +1,7 @@
 //! The API of a small real network, as clients see it.
 
 mod accounts;
+mod block_bytes;
 mod chains;
 mod changes;
 mod events;

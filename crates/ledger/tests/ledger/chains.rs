@@ -72,7 +72,7 @@ fn endings(effects: &Effects) -> Vec<(u32, &'static str)> {
     effects.verdicts.iter().map(|verdict| (verdict.slot, ending(verdict))).collect()
 }
 
-fn enact(net: &mut Net, changes: &[Change]) {
+pub fn enact(net: &mut Net, changes: &[Change]) {
     pass_motion(net, changes);
     let height = net.ledger.scheduled()[0].height;
     (height - 1..=height).for_each(|height| _ = net.ledger.govern(height, &[]));

@@ -149,6 +149,12 @@ fn statement(block: &Manifest) -> Markup {
                 " · parent " code { (parent.digest) } " in "
                 a href=(block_path(block.shard, parent.slot)) { "slot " (parent.slot) }
             }
+            @for (name, content) in [("data", block.data), ("code", block.code)] {
+                @if let Some(content) = content {
+                    " · " a href={ "/v1" (block_path(block.shard, block.slot)) "/" (name) } { (name) }
+                    " of " (content.length.get()) " bytes with the root " code { (content.root) }
+                }
+            }
         }
     }
 }

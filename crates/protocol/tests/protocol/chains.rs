@@ -1,4 +1,4 @@
-//! Parents, heads and code.
+//! Parents, heads, data and code.
 
 use crate::{block, committee, dispute, succession::head_proof};
 use lattice_protocol::*;
@@ -9,9 +9,17 @@ fn child() -> Manifest {
     Manifest { slot: parent.slot + 1, parent: Some(parent.as_parent()), ..parent }
 }
 
-/// Its code is the bytes 0 to 250, 200 times over.
+/// Its data is the word `data`. Its code is the bytes 0 to 250, 200 times over.
 fn with_code() -> Manifest {
-    Manifest { code: Content::of(&Vec::from_iter(0..=250).repeat(200)), ..child() }
+    let code = Content::of(&Vec::from_iter(0..=250).repeat(200));
+    Manifest { data: Content::of(b"data"), code, ..child() }
+}
+
+const DATA_RULES: DataRules = DataRules { longest_bytes: 5000, kept_s: 60, bytes_per_s: 700 };
+
+pub fn data_rules_vector() -> Value {
+    let genesis = Genesis { data: Some(DATA_RULES), ..committee(4).genesis().clone() };
+    json!({ "data": DATA_RULES, "network": genesis.id(), "change": Change::from(DATA_RULES) })
 }
 
 pub fn code_vector() -> Value {
@@ -56,7 +64,9 @@ pub fn vectors() -> Value {
 
 #[test]
 fn code_is_signed_and_comes_back_in_the_verdict_and_is_never_empty() {
-    for block in [with_code(), Manifest { parent: None, ..with_code() }] {
+    let bare = Manifest { parent: None, data: None, ..with_code() };
+    assert_ne!(bare.reference(), Manifest { data: bare.code, code: None, ..bare }.reference());
+    for block in [with_code(), Manifest { parent: None, ..with_code() }, bare] {
         let (digest, extension) = (block.reference().digest, Extension::stating(&block));
         assert_ne!(digest, Manifest { code: None, ..block }.reference().digest);
         assert_eq!(
@@ -68,6 +78,23 @@ fn code_is_signed_and_comes_back_in_the_verdict_and_is_never_empty() {
         empty["code"]["length"] = 0.into();
         assert!(serde_json::from_value::<Manifest>(empty).is_err());
     }
+}
+
+#[test]
+fn only_a_genesis_of_protocol_7_has_rules_for_data_and_they_must_be_usable() {
+    let plain = Genesis { version: 7, ..committee(4).genesis().clone() };
+    let with = |rules| Genesis { data: Some(rules), ..plain.clone() };
+    assert!(with(DATA_RULES).id() != plain.id() && Committee::new(with(DATA_RULES)).is_ok());
+    let old = Genesis { version: 6, ..with(DATA_RULES) };
+    assert_eq!(Committee::new(old).err(), Some(GenesisError::Data));
+    for rules in [
+        DataRules { bytes_per_s: 0, ..DATA_RULES },
+        DataRules { kept_s: 0, ..DATA_RULES },
+        DataRules { longest_bytes: (32 << 20) + 1, ..DataRules::default() },
+    ] {
+        assert!(Committee::new(with(rules)).is_err());
+    }
+    assert_eq!(Change::from(DATA_RULES).new_data_rules(), Some(DATA_RULES));
 }
 
 #[test]

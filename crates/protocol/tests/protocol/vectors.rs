@@ -74,6 +74,7 @@ fn vectors() -> Value {
         "work_after_a_change_of_shards": work_proof(),
         "unequal_stakes": { "stakes": staked.stakes, "network": staked.id() },
         "with_code": crate::chains::code_vector(),
+        "data_rules": crate::chains::data_rules_vector(),
         "linked": crate::chains::vectors(),
         "resized": crate::seats::vectors(),
         "continued": crate::histories::vectors(),

@@ -45,9 +45,9 @@ enum State {
 #[derive(Default)]
 pub struct Holdings {
     parts: BTreeMap<Part, Holding>,
-    /// Of those that are not needed, by shard.
+    /// By shard, the room of those that are not needed, and of all.
     loose: BTreeMap<u16, u64>,
-    all: u64,
+    all: BTreeMap<u16, u64>,
     misnamed: BTreeSet<Part>,
     drafts: u64,
 }
@@ -82,7 +82,7 @@ impl Holdings {
         match self.parts.get(&part).map(|other| other.named_until_s) {
             Some(other_s) if other_s > until_s => Some(name),
             other_s => {
-                self.all += other_s.map_or(part.1.room(), |_| 0);
+                *self.all.entry(part.0).or_default() += other_s.map_or(part.1.room(), |_| 0);
                 self.parts.insert(part, found);
                 other_s.map(|other_s| name_of(&part, other_s))
             }
@@ -104,6 +104,10 @@ impl Holdings {
             .is_some()
     }
 
+    pub fn bytes_of(&self, shard: u16) -> u64 {
+        self.all.get(&shard).copied().unwrap_or(0)
+    }
+
     pub fn loose_bytes(&self, shard: u16) -> u64 {
         self.loose.get(&shard).copied().unwrap_or(0)
     }
@@ -111,7 +115,7 @@ impl Holdings {
     pub fn bytes(&self) -> BlockBytes {
         BlockBytes {
             files: self.parts.len() as u64,
-            all: self.all,
+            all: self.all.values().sum(),
             loose: self.loose.values().sum(),
         }
     }
@@ -128,7 +132,7 @@ impl Holdings {
     /// The name for a file that is about to be put in place. A damaged one's promise passes to it.
     pub fn expect(&mut self, part: &Part) -> String {
         let holding = self.parts.entry(*part).or_insert_with(|| {
-            self.all += part.1.room();
+            *self.all.entry(part.0).or_default() += part.1.room();
             *self.loose.entry(part.0).or_default() += part.1.room();
             Holding::default()
         });
@@ -202,7 +206,7 @@ impl Holdings {
         let holding =
             *self.parts.get(part).filter(|it| matches!(it.state, State::LeavingSince(_)))?;
         self.parts.remove(part);
-        self.all -= part.1.room();
+        *self.all.entry(part.0).or_default() -= part.1.room();
         Some(name_of(part, holding.named_until_s))
     }
 }

@@ -1,5 +1,6 @@
 mod archive;
 mod background;
+mod blocks;
 mod crashes;
 mod damage;
 mod folder;

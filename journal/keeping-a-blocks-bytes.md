@@ -1,0 +1,68 @@
+# Taking, rationing and keeping a block's bytes
+
+Date: 2027-01-10 · Kind: decision · Crate: store · Status: stands
+
+[The plan](one-statement-for-a-block.md) fixed how a statement names its data. This entry is about the two ends: how the bytes get in and out by HTTP,
+and who keeps them for how long. The options were weighed by argument and arithmetic. None of the losers was built.
+
+## The problem
+
+In the trial of 0.6.0, validators deleted a block's data within 15 s, so a producer could have a block accepted and then hide it. Keeping data
+makes disk a shared resource: at the target, one shard that sends 8 MiB ten times a second would fill 300 GB in an hour.
+
+## The request
+
+The signed block goes in a header, and the bytes are the body.
+
+| Option | Why not |
+|---|---|
+| Base64 in the JSON | A third more bytes, and all must be read and parsed before the signature is known |
+| `multipart/form-data` | It is as easy in curl, but Python's standard library cannot make it. The server needs a parser, and learns the bytes' length only at their end |
+| JSON, a newline, then the bytes | `curl` needs a pipe, and `Expect: 100-continue` cannot refuse a bad signature |
+| A second request for the bytes | The block would be logged before its bytes are there, or bytes would be kept before any block is signed |
+
+A server that refuses early and closes makes a client that is still sending see a broken pipe, and Python's `urllib` sends all before it reads. So a refused
+body is read and thrown away for up to 10 s. The Rust client needed a pool of its own: reqwest's read timeout runs from the start of the request, so its 15 s would have failed
+every block of 8 MiB on a line under 4.5 Mbit/s.
+
+A repeat needs no bytes, and `lacks_bytes` asks for them only once the block is parked. The obvious rule, to ask whenever this node lacks them, would
+have a producer behind a proxy send a copy to every backend.
+
+## The quota
+
+It is in the ledger. A quota at the door alone is multiplied by the number of doors, and those who run the blocks could not refuse them.
+
+| Option | Why not |
+|---|---|
+| So many bytes in any `data_kept` | It gives the tightest cap. But a shard that used it up in a minute would be shut out for 59 |
+| A bucket that must hold the next block's length | Short blocks starve a long one, and the planner's free places would depend on the block |
+
+So a shard may run into debt by one block, and then has no free place. The planner and the door needed no change. Every block names its code, and
+3.2 MB at ten blocks a second would be eight times the quota, so the shard's last four codes are free. They are on the disk once.
+
+`Rules` has a layout that released verifiers hash, so the three rules stand beside it: an optional key that wraps the network's id, and an extension in a motion.
+
+## What is kept
+
+The hard case is a validator that runs a block, loses power, and learns the verdict after its restart, perhaps beyond a snapshot.
+
+| Option | Why not |
+|---|---|
+| Keep every file for `data_kept` after it was written | It keeps rejected blocks, and drops code that blocks still name |
+| At a start, keep all for one more `data_kept` | A node that restarts hourly never frees anything |
+| Follow the heights as the node announces them | Those that a snapshot skips are never announced |
+| A table in `index.redb` | That file is dropped and rebuilt after damage, and a second source of truth must be squared with the folder |
+| The time in the file's modification time | A copy of the folder turns it into a wall-clock time, which as log time is decades away |
+
+The folder reads the archive's verdicts in order, and renames each file to carry its time. An empty file's name marks how far it has read, and moves only
+after the names are synced. So there is one path for a running node and a restarted one. If a verdict cannot be read for a minute, everything is kept for one more period.
+
+Lanes run a block before its height is final, so the folder could delete a file that a lane has just read. Letting each read put off the deletion would let a peer keep
+every file for good by asking for it. So a file goes in two steps: it first counts as gone, and is deleted a minute of log time later unless a block has named it by then.
+
+## What is left
+
+- Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
+  Now each shard leaves free a third of what it holds, as a switch shares its buffers. Many large shards together can still leave little.
+- Nothing checks that a validator still holds what it must, and a damaged file is not fetched again unless a block needs it. A block that only liars ran has no honest holder, but such a block's verdict is wrong anyway.
+- A validator that reads a block late, after its verdict, keeps its bytes for only two minutes.
