@@ -30,7 +30,12 @@ def supplies(history: History, block: Json, end: float) -> list[Supply]:
     fed = None if spoiler is None else history.faults[spoiler].holders
     liars = frozenset() if spoiler is None else history.faults[spoiler].members
     faults, start = history.faults + history.declared, block["submitted_s"]
-    if fed is None and all(fault.kind != "no-data" for fault in faults):
+    withholding = next(
+        (it for it in history.faults if it.kind == "withhold-data" and it.covers(start)), None
+    )
+    # Whoever is given its bytes passes them on to all.
+    released = withholding.end if withholding and not withholding.members else start
+    if fed is None and released == start and all(fault.kind != "no-data" for fault in faults):
         return []
     moments = [edge for fault in faults for edge in (fault.start, fault.end)]
     moments += [moment for moment, _ in history.seatings]
@@ -40,6 +45,8 @@ def supplies(history: History, block: Json, end: float) -> list[Supply]:
         seats = scenario.seated_at(history.seatings, since)
         up = scenario.largest_island(seats, active)
         holders = (up if fed is None else up & fed) - scenario.members(active, ("no-data",))
+        if since < released:
+            holders = set()
         if scenario.is_quorum(up, seats):
             is_short = not scenario.is_quorum(holders, seats)
             found.append(Supply(since, until, len(holders - liars), len(up - holders), is_short))

@@ -49,6 +49,19 @@ class Lateness(unittest.TestCase):
             sample.blocks.append(UNDECIDED)
             self.assertEqual(broken(sample), found)
 
+    def test_withheld_bytes_excuse_only_their_own_blocks_until_anyone_has_them(self) -> None:
+        cases = [
+            ((0, 125), {}, []),
+            ((0, 101), {}, ["deadline"]),
+            ((2, 125), {}, ["deadline"]),
+            ((0, 125), {"group": [0]}, ["deadline"]),
+        ]
+        for span, groups, found in cases:
+            sample = Sample()
+            add_event(sample, "withhold-data", span, **groups)
+            sample.blocks.append(UNDECIDED)
+            self.assertEqual(broken(sample), found, (span, groups))
+
     def test_an_open_dispute_must_end_without_the_data(self) -> None:
         sample = Sample()
         sample.blocks.append(UNDECIDED | {"spoiled_by": withhold(sample, [0])})
@@ -71,6 +84,14 @@ class Verdicts(unittest.TestCase):
         for reason in ("unavailable", "unchecked", "refused"):
             self.assertTrue(self.is_flagged(0, reason, [0]), reason)
             self.assertFalse(self.is_flagged(0, reason, [0, 1, 2, 3]), reason)
+
+    def test_nor_for_bytes_that_its_producer_withholds(self) -> None:
+        final = verdicts()
+        final[0] |= {"decision": "reject", "reason": "unavailable", "penalties": []}
+        sample = Sample(final)
+        add_event(sample, "withhold-data", (0, 125))
+        sample.blocks = [UNDECIDED | {"slot": 0}]
+        self.assertIn("needs-data", broken(sample))
 
     def test_the_liars_who_have_it_refuse_nothing(self) -> None:
         self.assertTrue(self.is_flagged(0, "refused", [0], group=[1]))

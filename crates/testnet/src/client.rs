@@ -3,6 +3,7 @@
 mod examiner;
 mod meter;
 mod operators;
+mod parcel;
 mod producer;
 mod progress;
 mod readiness;

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod chains;
+mod data;
 mod lines;
 mod links;
 mod machines;

@@ -28,7 +28,9 @@ struct Supply {
 fn supplies(records: &Records, record: &BlockRecord) -> Vec<Supply> {
     let (plan, life) = (&records.plan, records.life(record));
     let droughts = || plan.scenario.events.iter().filter(|event| event.kind == Kind::NoData);
-    let may_lack = |block: &&PlannedBlock| droughts().next().is_some() || plan.is_withheld(block);
+    let may_lack = |block: &&PlannedBlock| {
+        droughts().next().is_some() || plan.is_withheld(block) || plan.withholding(block).is_some()
+    };
     let Some(block) = plan.block(record.shard, record.slot).filter(may_lack) else {
         return Vec::new();
     };
@@ -39,6 +41,7 @@ fn supplies(records: &Records, record: &BlockRecord) -> Vec<Supply> {
         let time = Duration::try_from_secs_f64(time_s).unwrap_or_default();
         let has_data = |&&id: &&ValidatorId| {
             plan.has_data(block, id)
+                && plan.released(block).is_some_and(|at| at <= time)
                 && !droughts().any(|event| event.covers(time) && plan.is_member(event, id))
         };
         let up = Some(availability.quorum_at(time_s)).filter(|up| !up.is_empty())?;

@@ -2,7 +2,7 @@
 
 use super::{Plan, PlannedBlock, Truth};
 use crate::scenario::Scenario;
-use lattice_protocol::{Block, Manifest, Parent};
+use lattice_protocol::{Manifest, Parent};
 use std::{collections::BTreeMap, time::Duration};
 
 /// The slot of a linked shard's first head, in which the shard makes no block.
@@ -62,8 +62,8 @@ pub struct Chains(BTreeMap<(u16, u32), Parent>);
 
 impl Chains {
     /// Gives a planned block its parent, if it has one: the nearest of its ancestors that has been made.
-    pub fn link(&mut self, plan: &Plan, block: Block) -> Manifest {
-        let (shard, block) = (block.shard, Manifest::from(block));
+    pub fn link(&mut self, plan: &Plan, block: impl Into<Manifest>) -> Manifest {
+        let block @ Manifest { shard, .. } = block.into();
         let parent_of = |slot: &u32| plan.parents.get(&(shard, *slot)).copied();
         let Some(planned) = parent_of(&block.slot) else { return block };
         let mut ancestors = std::iter::successors(Some(planned), parent_of);

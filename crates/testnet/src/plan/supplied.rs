@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 /// Each shard sends its own in the file's order, at the scenario's pace and until the scenario's end.
 pub(super) fn plan(scenario: &Scenario) -> Vec<PlannedBlock> {
     let mut turns = BTreeMap::<u16, u32>::new();
-    let planned = |&Supplied { block, truth, work }| {
+    let planned = |&Supplied { block, truth, work, .. }| {
         let (shard, turn) = (block.shard, turns.entry(block.shard).or_default());
         let due = loop {
             let due = due(scenario, shard, *turn);

@@ -106,6 +106,7 @@ enum KindName {
     BitFlips,
     WrongExecutor,
     NoData,
+    WithholdData,
     Crash,
     Pause,
     Partition,
@@ -352,7 +353,8 @@ impl EventTable {
         }
         let group = self.group.take_if(|_| !is_for_all);
         let group = group.map(|name| known_group(name, scenario)).transpose()?;
-        if group.is_none() && !kind.makes_bad_blocks() && !is_for_all {
+        if group.is_none() && !kind.makes_bad_blocks() && !is_for_all && kind != Kind::WithholdData
+        {
             return Err((self.kind.span(), "this kind of event needs `group`".into()));
         }
         let from = self.from.take_if(|_| matches!(kind, Kind::Partition { .. }));
@@ -411,6 +413,7 @@ impl EventTable {
             }
             KindName::WrongExecutor => Kind::WrongExecutor,
             KindName::NoData => Kind::NoData,
+            KindName::WithholdData => Kind::WithholdData,
             KindName::Crash => Kind::Crash { disk: optional(&mut self.disk).unwrap_or_default() },
             KindName::Pause => Kind::Pause,
             KindName::ReplaceSlashed => Kind::ReplaceSlashed,

@@ -2,16 +2,25 @@
 
 use super::{Hardware, Scenario, values::Period};
 use crate::{plan::Truth, records::files};
-use anyhow::{Result, ensure};
-use lattice_protocol::Manifest;
+use anyhow::{Context, Result, ensure};
+use lattice_protocol::{Content, Manifest};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf, absolute},
+};
 
 /// A line of `--blocks`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Supplied {
     pub block: Manifest,
+    /// The files of the bytes that it names. A relative path starts in the folder of `--blocks`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<PathBuf>,
     /// The audit holds its verdict to this.
     pub truth: Truth,
     /// Its time on this machine, if the chain knows that.
@@ -19,11 +28,36 @@ pub struct Supplied {
     pub work: Option<Period>,
 }
 
+impl Supplied {
+    /// Makes its paths absolute, and checks each file once.
+    fn find_files(&mut self, folder: &Path, known: &mut BTreeMap<PathBuf, Content>) -> Result<()> {
+        let Self { block, data, code, .. } = self;
+        for (key, named, file) in [("data", block.data, data), ("code", block.code, code)] {
+            ensure!(
+                named.is_some() == file.is_some(),
+                "the block and its line must both have `{key}`, or neither"
+            );
+            let (Some(named), Some(file)) = (named, file) else { continue };
+            *file = absolute(folder.join(&file))?;
+            if known.insert(file.clone(), named) != Some(named) {
+                let bytes =
+                    fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                ensure!(
+                    Content::of(&bytes) == Some(named),
+                    "{} is not the {key} that the block names",
+                    file.display()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Scenario {
     /// Puts the blocks in `file` in place of its own. Real code runs at this machine's speed, so all
     /// validators start with that.
     pub fn supply(&mut self, file: &Path) -> Result<()> {
-        let (blocks, name) = (files::read_lines::<Supplied>(file)?, file.display());
+        let (mut blocks, name) = (files::read_lines::<Supplied>(file)?, file.display());
         ensure!(!blocks.is_empty(), "{name} has no blocks");
         let (shards, mut taken) = (self.shards_in_the_end(), BTreeSet::new());
         for Manifest { shard, slot, .. } in blocks.iter().map(|it| it.block) {
@@ -36,6 +70,12 @@ impl Scenario {
                 "{name} has two blocks for shard {shard}, slot {slot}"
             );
         }
+        let (folder, mut known) = (file.parent().unwrap_or(file), BTreeMap::new());
+        for supplied in &mut blocks {
+            let Manifest { shard, slot, .. } = supplied.block;
+            let found = supplied.find_files(folder, &mut known);
+            found.with_context(|| format!("{name}, shard {shard}, slot {slot}"))?;
+        }
         let Hardware { lanes, most_lanes, core_share, .. } = self.hardware;
         let alike = Hardware {
             spread: 1.0,
@@ -46,7 +86,7 @@ impl Scenario {
             ..<_>::default()
         };
         self.hardware = Hardware { lanes, most_lanes, core_share, ..alike };
-        (self.supplied, self.traffic.linked_shards) = (blocks, 0);
+        (self.supplied, self.traffic.linked_shards, self.traffic.bytes) = (blocks, 0, None);
         Ok(())
     }
 }

@@ -1,7 +1,9 @@
 //! Validators that wait for a block's data are not taken for slow machines.
 
+use lattice_protocol::Decision;
 use lattice_testnet::{
-    plan::Plan,
+    plan::{Plan, Truth},
+    records::BlockRecord,
     scenario::{BuiltIn, Scenario},
     sim::{Timing, simulate, simulate_against, since_start},
     summary::Summary,
@@ -78,4 +80,97 @@ fn false_claims_of_missing_data_park_nothing_and_delay_no_dispute() {
 fn withheld_blocks_wait_and_hold_up_no_others() {
     let summary = summary_of("withheld-data");
     assert!(summary.promises_held, "{summary}");
+}
+
+/// The longest wait of the good blocks, all of which must be accepted.
+#[track_caller]
+fn longest_wait_s(text: &str) -> f64 {
+    let records = simulate(Plan::new(Scenario::parse(text).unwrap()), Timing::default());
+    let is_counted = |it: &&BlockRecord| it.truth == Truth::Good;
+    let wait_s = |it: &BlockRecord| {
+        let verdict = records.verdicts.iter().find(|v| (v.shard, v.slot) == (it.shard, it.slot));
+        assert_eq!(verdict.map(|it| it.decision), Some(Decision::Accept), "{it:?} in {text}");
+        it.final_s.unwrap() - it.submitted_s
+    };
+    records.blocks.iter().filter(is_counted).map(wait_s).fold(0.0, f64::max)
+}
+
+/// One shard sends so many tiny blocks within a second.
+fn burst(count: u32, network: &str, traffic: &str) -> String {
+    let slot_us = 1_000_000_u32.div_ceil(count);
+    format!(
+        "duration = '1s'\nnetwork = {{ shards = 1, slot = '{slot_us}us', {network} }}\n\
+        traffic = {{ work = '2ms', {traffic} }}\n"
+    )
+}
+
+const FOUR: &str = "validators = 4, backers = 1, checkers = 3";
+
+/// The longest fetches take 1.75 times their mean, which is 28 s.
+#[test]
+fn a_burst_whose_data_is_distant_keeps_its_minute() {
+    for (mean_s, count) in (1..=16).step_by(3).flat_map(|it| [5, 12, 24].map(|count| (it, count))) {
+        let wait_s = longest_wait_s(&burst(count, FOUR, &format!("fetch = '{mean_s}s'")));
+        assert!(wait_s < 55.0, "{count} blocks of {mean_s} s: {wait_s} s");
+    }
+}
+
+#[test]
+fn so_it_does_among_a_hundred_with_a_third_down() {
+    let text = burst(12, "validators = 100, backers = 3, checkers = 30", "fetch = '12s'")
+        + "groups.dead.count = 33\nevent = [{ kind = 'crash', group = 'dead', at = '0s' }]";
+    let wait_s = longest_wait_s(&text);
+    assert!(wait_s < 60.0, "{wait_s} s");
+}
+
+/// At 10 Mbit/s, a megabyte and its spare shares take a second.
+#[test]
+fn a_narrow_line_delays_a_burst_and_loses_none_of_it() {
+    for (each_s, count) in [1, 4, 8].into_iter().flat_map(|it| [4, 8, 20].map(|count| (it, count)))
+    {
+        let text =
+            burst(count, FOUR, &format!("bytes = {each_s}000000")) + "lines.uplink_mbit = 10";
+        let (wait_s, work_s) = (longest_wait_s(&text), f64::from(count * each_s));
+        assert!((work_s / 2.0..=2.0 * work_s + 2.0).contains(&wait_s), "{text}: {wait_s} s");
+    }
+}
+
+/// The planner must not take their waits for long runs, and shut the door on idle lanes.
+#[test]
+fn forty_shards_keep_their_pace_on_slow_data() {
+    for mean_s in [8, 12, 16] {
+        let text = format!(
+            "duration = '180s'\nnetwork = {{ shards = 40, {FOUR} }}\n\
+            traffic = {{ work = '2ms', fetch = '{mean_s}s' }}"
+        );
+        let wait_s = longest_wait_s(&text);
+        assert!(wait_s < 55.0, "{mean_s} s: {wait_s} s");
+    }
+}
+
+/// Past 300 s the blocks lapse, and are sent again.
+#[test]
+fn bytes_that_are_withheld_for_minutes_cost_no_block() {
+    for until_s in [20, 45, 120, 280, 400] {
+        let text = format!(
+            "duration = '{}s'\nnetwork = {{ shards = 1, {FOUR} }}\n\
+            traffic = {{ work = '2ms', bytes = 1000 }}\n\
+            event = [{{ kind = 'withhold-data', at = '0s', until = '{until_s}s' }}]",
+            until_s.max(60)
+        );
+        let (wait_s, until_s) = (longest_wait_s(&text), f64::from(until_s));
+        assert!((until_s..=until_s + 70.0).contains(&wait_s), "until {until_s} s: {wait_s} s");
+    }
+}
+
+/// Their producer sends a block each second, and only those from the 24th on have data.
+#[test]
+fn good_blocks_keep_their_minute_behind_many_whose_data_is_lost() {
+    let text = format!(
+        "duration = '60s'\nnetwork = {{ shards = 1, slot = '1s', {FOUR} }}\n\
+        traffic.work = '2ms'\ngroups.none.count = 0\n[[event]]\nkind = 'invalid-blocks'\n\
+        at = '0s'\nuntil = '24s'\nper_minute = 60\ngroup = 'none'\ndata_for = 'none'"
+    );
+    let wait_s = longest_wait_s(&text);
+    assert!(wait_s < 60.0, "{wait_s} s");
 }

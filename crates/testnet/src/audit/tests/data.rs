@@ -135,6 +135,36 @@ fn p5_catches_lanes_that_park_a_block_whose_data_they_have() {
     assert!(breach.starts_with("shard 1") && breach.contains("not final"), "{breach}");
 }
 
+/// Its blocks have a megabyte, and go without it until 100 s.
+fn withholding(group: &str) -> Plan {
+    let text = format!(
+        "duration = '20s'\nnetwork = {{ validators = 40, shards = 2 }}\ntraffic.bytes = 1000000\n\
+         groups.one.count = 1\n[[event]]\nkind = 'withhold-data'\nat = '0s'\nuntil = '100s'\n{group}"
+    );
+    Plan::new(Scenario::parse(&text).unwrap())
+}
+
+#[test]
+fn withheld_bytes_excuse_a_block_only_until_some_validator_has_them() {
+    for (group, served_s) in [("", 100.0), ("group = 'one'", 0.0)] {
+        let mut records = simulate(withholding(group), Timing::default());
+        assert_eq!(Audit::of(&records).broken(), []);
+        assert!((served_s..served_s + 10.0).contains(&records.blocks[0].final_s.unwrap()));
+        records.measurements.end_s = 400.0;
+        for (late_s, breaches) in [(59.9, 0), (60.1, 1)] {
+            records.blocks[0].final_s = Some(served_s + late_s);
+            assert_eq!(Audit::of(&records).breach_count(P5), breaches, "{group}");
+        }
+    }
+}
+
+#[test]
+fn p5_fails_a_verdict_for_bytes_that_are_withheld() {
+    let mut records = simulate(withholding(""), Timing::default());
+    reject(&mut records, |_| true, Reason::Unavailable, 30.0);
+    assert_eq!(Audit::of(&records).breach_count(P5), 1);
+}
+
 #[test]
 fn p7_allows_a_dispute_to_run_out_for_lack_of_data_only_if_a_liar_opened_it() {
     let mut records = SCARCE.clone();

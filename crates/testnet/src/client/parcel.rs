@@ -1,0 +1,52 @@
+//! What a producer sends for one block, and when its bytes go with it.
+
+use crate::{
+    plan::{Plan, PlannedBlock},
+    scenario::Supplied,
+};
+use anyhow::Result;
+use bytes::Bytes;
+use lattice_protocol::{Manifest, Signed};
+use std::time::Duration;
+
+/// The node that took a block's bytes may have died with them.
+const SENT_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) struct Parcel {
+    pub planned: PlannedBlock,
+    pub block: Signed<Manifest>,
+    /// If it is the chain's own.
+    pub supplied: Option<Supplied>,
+    /// No earlier block has named its code.
+    pub has_new_code: bool,
+}
+
+/// A block's data, and its code.
+pub(super) type Load = [Option<Bytes>; 2];
+
+impl Parcel {
+    /// It is made or read each time, since a backlog's bytes would fill the memory.
+    pub fn load(&self, plan: &Plan, with_code: bool) -> Result<Load> {
+        let Some(supplied) = &self.supplied else {
+            return Ok([self.planned.data(&plan.scenario).map(Bytes::from), None]);
+        };
+        let [data, code] = [supplied.data.as_ref(), supplied.code.as_ref().filter(|_| with_code)]
+            .map(|file| file.map(std::fs::read).transpose());
+        Ok([data?, code?].map(|bytes| bytes.map(Bytes::from)))
+    }
+
+    /// What goes with a try at `now`, given when a node was last sent the bytes without an error.
+    pub fn due_load(
+        &self,
+        plan: &Plan,
+        now: Duration,
+        sent: &mut Option<Duration>,
+    ) -> Result<Load> {
+        let withheld = plan.withholding(&self.planned).is_some_and(|event| event.covers(now));
+        if withheld || sent.is_some_and(|at| now < at + SENT_AGAIN_AFTER) {
+            return Ok(Load::default());
+        }
+        *sent = Some(now);
+        self.load(plan, self.has_new_code || now >= self.planned.due + SENT_AGAIN_AFTER)
+    }
+}
