@@ -42,6 +42,12 @@ validator has run some block, since an executor that breaks its confinement fail
 validator whose bytes always come just after the verdict. It now also needs one wait of 20 s for bytes that others have had. The reading that
 such a validator comes to owe supplies that wait.
 
+**Only computing counts against code.** A tester (a model that wrote none of the code) stalled one read in `find_code`. The sleep counted toward
+`PREPARATION_LIMIT`, the failure was remembered, and good blocks were rejected for ten minutes. Deleting `find_code` ends that trigger, but `prepare` can still
+wait for a disk or be stopped. So a try that sleeps for the limit is now repeated without end, while its shard is charged for the place. Code that deadlocks a
+compiler therefore parks its blocks, where it used to have them rejected. Treating the second such try as final, like a second crash, would have kept that, but
+a stall of 20 s would again have given wrong verdicts.
+
 ## Scenarios
 
 `traffic.bytes` gives every block a size, and the event `withhold-data` sends blocks without their bytes. `data_for` keeps its meaning, which is that only some

@@ -60,7 +60,9 @@ impl Executor for Vm {
             state.code == code.content
                 && input.parent_result().is_none_or(|it| it == state.digest())
         };
-        let Some(body) = serde_json::from_slice(data).ok().filter(fits) else { return Ok(Run::Invalid) };
+        let Some(body) = serde_json::from_slice(data).ok().filter(fits) else {
+            return Ok(Run::Invalid);
+        };
         // SAFETY: Lattice gives only what this program's `prepare` has made.
         Ok(Run::new(&unsafe { Runtime::map(code.prepared) }?, body, block.units))
     }
@@ -128,9 +130,13 @@ mod tests {
     fn result(Whole { block, data, code }: &Whole, cut: u64) -> Option<Digest> {
         let (mut vm, mut left) = (Vm::default(), block.units);
         let (data, code) = (data.as_deref(), code.as_deref());
-        let named =
-            Manifest { data: data.and_then(Content::of), code: code.and_then(Content::of), ..*block };
-        let mut run = vm.begin_with(&Input::prepared_here::<Vm>(named, data, code).unwrap()).unwrap();
+        let named = Manifest {
+            data: data.and_then(Content::of),
+            code: code.and_then(Content::of),
+            ..*block
+        };
+        let mut run =
+            vm.begin_with(&Input::prepared_here::<Vm>(named, data, code).unwrap()).unwrap();
         while vm.state(&run) == RunState::Running {
             vm.advance(&mut run, cut.min(left)).unwrap();
             left -= cut.min(left);

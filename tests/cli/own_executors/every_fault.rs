@@ -121,14 +121,29 @@ impl Network {
         String::from_iter(lists).split_whitespace().map(|id| id.parse().unwrap()).collect()
     }
 
-    /// Whether the block is accepted. It has its verdict within the minute, and that slashes no one.
-    fn accepts(&self, shard: u16, slot: u32, kind: u8) -> bool {
-        let (salt, began) = (salt(shard, slot, kind), Instant::now());
+    fn submit(&self, shard: u16, slot: u32, kind: u8, flags: &str) -> Output {
+        let salt = salt(shard, slot, kind);
         self.folder.write(&salt, &salt);
         let code = if self.names_code { format!("--code {salt}") } else { String::new() };
         let block = format!("--slot {slot} --salt {salt} --data {salt} {code} --units 5000000");
-        let words = format!("submit --key s{shard}.key {block} --json");
-        let output = self.ask(slot % 4, &words);
+        self.ask(slot % 4, &format!("submit --key s{shard}.key {block} {flags}"))
+    }
+
+    /// The block is seen to wait for its data, and gets no verdict.
+    fn assert_parks(&self, shard: u16, slot: u32, kind: u8) {
+        let output = self.submit(shard, slot, kind, "--timeout 45s");
+        assert_eq!(output.status.code(), Some(3), "{shard}/{slot}: {output:?}");
+        let account = self.ask(slot % 4, &format!("explain {shard}/{slot}"));
+        assert!(
+            String::from_utf8_lossy(&account.stdout).contains("waiting for data"),
+            "{account:?}"
+        );
+    }
+
+    /// Whether the block is accepted. It has its verdict within the minute, and that slashes no one.
+    fn accepts(&self, shard: u16, slot: u32, kind: u8) -> bool {
+        let began = Instant::now();
+        let output = self.submit(shard, slot, kind, "--json");
         assert!(began.elapsed() < MINUTE, "{shard}/{slot} is late");
         let verdict: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         assert_eq!(verdict["slashed"], Value::Array(Vec::new()), "{shard}/{slot}: {output:?}");
@@ -169,6 +184,9 @@ fn try_out(method: &str, way: &str, seed: u64) {
             scope.spawn(move || {
                 thread::sleep(after);
                 let is_good = kind == GOOD || !is_deadly;
+                if !is_good && (method, way) == ("prepare", "sleep") {
+                    return network.assert_parks(shard, slot, kind);
+                }
                 assert_eq!(
                     network.accepts(shard, slot, kind),
                     is_good,

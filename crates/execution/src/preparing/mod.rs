@@ -39,7 +39,7 @@ pub(crate) type Prepared = Option<Sealed>;
 /// Why a try gave nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Failure {
-    /// This machine cannot read the code, or cannot prepare any. That says nothing of the block.
+    /// This machine cannot read the code, or cannot prepare any, or has stalled. That says nothing of the block.
     #[error("its code cannot be prepared here: {0}")]
     Missing(String),
     #[error("its code could not be prepared: {0}")]

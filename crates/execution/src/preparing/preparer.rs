@@ -70,22 +70,23 @@ impl Preparer {
     ) -> Result<Prepared, Failure> {
         let unable = |error: io::Error| Failure::Missing(error.to_string());
         let output = Sealed::blank().map_err(unable)?;
-        let report = match &self.place {
+        let (report, computed) = match &self.place {
             Placement::Thread(work) => {
                 let began = thread_cpu_time();
                 let report = work(code, &output);
                 *cost = (thread_cpu_time() - began).max(*cost);
-                report
+                (report, *cost)
             }
             Placement::Process(command) => {
                 let mut process = Process::start(command()).map_err(unable)?;
                 let report = process.ask(&(), [Some(code.file()), Some(&output)], limit.into());
-                *cost = (process.cpu_time() + process.spent.asleep).max(*cost);
-                report.map_err(|death| failure(death, limit))?
+                let (computed, asleep) = (process.cpu_time(), process.spent.asleep);
+                *cost = (computed + asleep).max(*cost);
+                (report.map_err(|death| failure(death, limit, asleep))?, computed)
             }
         };
         match report {
-            _ if *cost > limit => Err(Failure::TooSlow(limit)),
+            _ if computed > limit => Err(Failure::TooSlow(limit)),
             Report::Failed(error) => Err(Failure::Crashed(error)),
             Report::Invalid => Ok(None),
             Report::Written => match output.metadata().map_err(unable)?.len() {
@@ -96,8 +97,10 @@ impl Preparer {
     }
 }
 
-fn failure(death: Death, limit: Duration) -> Failure {
+fn failure(death: Death, limit: Duration, asleep: Duration) -> Failure {
     match death.cause {
+        // A stalled disk or a stop can strike all validators at once, so only computing says anything of the code.
+        _ if asleep > limit && !death.has_computed => Failure::Missing(death.to_string()),
         Cause::Hang => Failure::TooSlow(limit),
         Cause::Panic | Cause::Abort => Failure::Crashed(death.to_string()),
         // As in a worker, that is most likely the executor's own fault, and so on all validators.

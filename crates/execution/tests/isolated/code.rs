@@ -10,6 +10,7 @@ use lattice_protocol::{
     Block, Content, Digest, Finding, LaneCount, Manifest, Parent, PassCause, Rules,
 };
 use lattice_rules::{Calibration, Log2, calibration::Profile};
+use rustix::process::{Signal, getpid, kill_process};
 use std::{
     env, fs,
     path::PathBuf,
@@ -45,7 +46,14 @@ impl Executor for Compiling {
             "huge" => return Ok(Some(vec![0; (1 << 20) + 1])),
             "crashing" => std::process::abort(),
             "panicking" => panic!("no such opcode"),
-            "sleeping" => thread::sleep(Duration::MAX),
+            "sleeping" | "dozing" => {
+                let wake = Instant::now() + Duration::from_millis(800);
+                while fs::exists("stall")? && (code == b"sleeping" || Instant::now() < wake) {
+                    thread::sleep(Duration::from_millis(200));
+                }
+                burn(Duration::from_millis(500));
+            }
+            "stopping" if fs::exists("stall")? => kill_process(getpid(), Signal::STOP)?,
             "writing" => fs::write("escaped", "")?,
             text => {
                 burn(text.strip_suffix("ms").map_or(Ok(0), str::parse).map(Duration::from_millis)?)
@@ -251,6 +259,28 @@ pub fn a_confined_worker_is_handed_the_longest_data_outside_the_blocks_time() {
     assert!(is_valid(answer, duty) && is_quick, "{answer:?}");
 }
 
+pub fn a_preparer_that_sleeps_or_is_stopped_is_tried_again_and_never_counts_against_its_code() {
+    for code in ["sleeping", "stopping"] {
+        let mut validator = Validator::new();
+        let (duty, stall) = (validator.duty(0, 0, code), validator.home.path().join("stall"));
+        fs::write(&stall, "").unwrap();
+        // Time for three tries.
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(7) {
+            assert_eq!(
+                validator.next(&[duty], 20),
+                Output::Pass(duty.reference, PassCause::NoData)
+            );
+        }
+        fs::remove_file(stall).unwrap();
+        validator.assert_valid(duty);
+    }
+    // Its sleep and its work together are over the limit.
+    let mut validator = Validator::new();
+    fs::write(validator.home.path().join("stall"), "").unwrap();
+    validator.assert_valid(validator.duty(0, 0, "dozing"));
+}
+
 pub fn a_preparer_is_confined() {
     let mut validator = Validator::new();
     let duty = validator.duty(0, 0, "writing");
@@ -268,7 +298,7 @@ pub fn invalid_code_makes_its_block_invalid() {
 
 pub fn a_lane_passes_on_code_that_cannot_be_prepared_and_keeps_its_worker() {
     let mut validator = Validator::new();
-    for (shard, code) in (0..).zip(["999999ms", "sleeping", "crashing", "panicking", "huge"]) {
+    for (shard, code) in (0..).zip(["999999ms", "crashing", "panicking", "huge"]) {
         validator.assert_unable(validator.duty(shard, 0, code));
         // It is not tried again for the shard's next block.
         let next = validator.duty(shard, 1, code);

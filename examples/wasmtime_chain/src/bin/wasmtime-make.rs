@@ -54,7 +54,8 @@ fn main() -> Result<()> {
         let (value, units) =
             runtime.step(state.value, body.input).finish().map_err(|it| anyhow!(it))?;
         let (data, code) = (write(&serde_json::to_vec(&body)?)?, state.code);
-        let (next, is_good) = (body.next_state(value.context("it trapped")?), invalid_at != Some(slot));
+        let (next, is_good) =
+            (body.next_state(value.context("it trapped")?), invalid_at != Some(slot));
         let block = Manifest {
             shard,
             slot,
@@ -66,7 +67,10 @@ fn main() -> Result<()> {
             code: Some(code),
         };
         let truth = if is_good { "good" } else { "invalid" };
-        println!("{}", json!({"block": block, "data": file(data), "code": file(code), "truth": truth}));
+        println!(
+            "{}",
+            json!({"block": block, "data": file(data), "code": file(code), "truth": truth})
+        );
         if !is_good {
             continue;
         }
