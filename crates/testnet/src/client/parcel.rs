@@ -9,7 +9,8 @@ use bytes::Bytes;
 use lattice_protocol::{Manifest, Signed};
 use std::time::Duration;
 
-/// The node that took a block's bytes may have died with them.
+/// The node that took a block's bytes may have died with them. Later pauses double, or a backlog would
+/// multiply the bytes. A receipt says nothing sooner, since few tries wait for one.
 const SENT_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Parcel {
@@ -43,7 +44,8 @@ impl Parcel {
         sent: &mut Option<Duration>,
     ) -> Result<Load> {
         let withheld = plan.withholding(&self.planned).is_some_and(|event| event.covers(now));
-        if withheld || sent.is_some_and(|at| now < at + SENT_AGAIN_AFTER) {
+        let next = |at: Duration| at + at.saturating_sub(self.planned.due).max(SENT_AGAIN_AFTER);
+        if withheld || sent.is_some_and(|at| now < next(at)) {
             return Ok(Load::default());
         }
         *sent = Some(now);
