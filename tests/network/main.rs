@@ -1,5 +1,6 @@
 //! `lattice run` on networks of real processes, each small enough for two cores.
 
+mod data;
 mod faults;
 mod hosts;
 mod input;
