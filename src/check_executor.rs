@@ -1,14 +1,14 @@
 use crate::{
     exit,
     output::Output,
-    producing::Named,
+    producing::{naming, read_files},
     worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
 use lattice_api::wire::word;
 use lattice_execution::{Checked, Executor, check_contract, check_cpu_clocks, serve_checks};
 use lattice_protocol::{Block, Digest, Manifest, Parent};
 use serde::Serialize;
-use std::{fmt, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -25,8 +25,8 @@ Exits 0 if all checks pass, and 1 if one fails.")]
 #[command(group = clap::ArgGroup::new("block").args(["data", "salt"]).multiple(true))]
 pub struct Args {
     /// The data of a block to run
-    #[arg(long, value_name = "FILE", requires = "units", value_parser = Named::read)]
-    data: Option<Named>,
+    #[arg(long, value_name = "FILE", requires = "units")]
+    data: Option<PathBuf>,
     /// The salt of a block to run, as 64 hexadecimal digits
     #[arg(long, value_name = "HEX", requires = "units")]
     salt: Option<Digest>,
@@ -43,8 +43,8 @@ pub struct Args {
     #[arg(long, value_name = "HEX", requires = "block")]
     parent_result: Option<Digest>,
     /// The code that it names
-    #[arg(long, value_name = "FILE", requires = "block", value_parser = Named::read)]
-    code: Option<Named>,
+    #[arg(long, value_name = "FILE", requires = "block")]
+    code: Option<PathBuf>,
     /// Check it as `node --unconfined` would run it
     #[arg(long)]
     unconfined: bool,
@@ -75,10 +75,11 @@ pub fn run<E: Executor>(
     check_cpu_clocks()?;
     let Args { data, salt, units, shard, slot, parent_result, code, output, .. } = args;
     let parent = parent_result.map(|result| Parent { slot: 0, digest: Digest::default(), result });
+    let enclosed = read_files([&data, &code])?;
     let block = units.map(|units| {
         let (salt, result) = (salt.unwrap_or_default(), Digest::default());
         let block = Manifest { parent, ..Block { shard, slot, units, salt, result }.into() };
-        Named::enclose(block, data.as_ref(), code.as_ref())
+        (naming(block, &enclosed), enclosed)
     });
     let checker = terms.once(WARNINGS);
     let worker = move || terms.impose(worker::command(WARNINGS));

@@ -5,14 +5,15 @@ use crate::{
     keyring::KeyFiles,
     worker::{self, NodeConfig, Placement, Terms, WARNINGS},
 };
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use lattice_execution::{
     Clock, Enclosed, Executor, Input, LocalError, RunState, Sealed, Speed, answer_once, ask_once,
 };
 use lattice_protocol::{Content, Digest, Manifest, Secret};
 use serde::{Deserialize, Serialize};
 use std::{
-    path::Path,
+    fs,
+    path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -95,31 +96,21 @@ impl Draft {
     }
 }
 
-/// A file's bytes, and how a block's statement names them.
-#[derive(Clone)]
-pub struct Named {
-    pub content: Content,
-    pub bytes: Sealed,
+/// Reads a block's data and code. A worker has its parent's arguments, so only the parent may call it.
+pub fn read_files(files: [&Option<PathBuf>; 2]) -> anyhow::Result<Enclosed> {
+    let read = |file: &PathBuf| {
+        let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+        ensure!(Content::of(&bytes).is_some(), "{} is empty, or has over 4 GiB", file.display());
+        Ok(Sealed::copy_of(&bytes)?)
+    };
+    let [data, code] = files.map(|file| file.as_ref().map(read).transpose());
+    Ok([data?, code?])
 }
 
-impl Named {
-    pub fn read(file: &str) -> Result<Self, String> {
-        let read = std::fs::read(file).and_then(|bytes| Sealed::copy_of(&bytes));
-        let bytes = read.map_err(|error| format!("cannot read {file}: {error}"))?;
-        let content = Content::of(&bytes).ok_or(format!("{file} is empty, or has over 4 GiB"))?;
-        Ok(Self { content, bytes })
-    }
-
-    /// Makes `block` name these, and gives their bytes with it.
-    pub fn enclose(
-        block: Manifest,
-        data: Option<&Self>,
-        code: Option<&Self>,
-    ) -> (Manifest, Enclosed) {
-        let enclosed = [data, code].map(|it| it.map(|it| it.bytes.clone()));
-        let [data, code] = [data, code].map(|it| it.map(|it| it.content));
-        (Manifest { data, code, ..block }, enclosed)
-    }
+/// `block`, with these as its data and code.
+pub fn naming(block: Manifest, enclosed: &Enclosed) -> Manifest {
+    let [data, code] = enclosed.each_ref().map(|it| it.as_deref().and_then(Content::of));
+    Manifest { data, code, ..block }
 }
 
 struct Trial<'a, E: Executor> {

@@ -1,7 +1,7 @@
 use crate::{
     evidence, exit, genesis, key_files,
     output::{Output, describe},
-    producing::{self, Draft, Named},
+    producing::{self, Draft, naming, read_files},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
@@ -9,7 +9,7 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, Outcome, Progress, ProvedVerdict, WaitsFor},
 };
-use lattice_execution::Executor;
+use lattice_execution::{Enclosed, Executor, Sealed};
 use lattice_protocol::{
     Block, Change, Committee, Decision, Digest, HexBytes, Manifest, Parent, Reason, Secret, Signed,
     Succession,
@@ -57,11 +57,14 @@ pub struct Args {
     #[arg(long)]
     parent: Option<Parent>,
     /// The block's data, which is sent with it
-    #[arg(long, value_name = "FILE", value_parser = Named::read)]
-    data: Option<Named>,
+    #[arg(long, value_name = "FILE")]
+    data: Option<PathBuf>,
     /// The code that the block names, which is sent with it
-    #[arg(long, value_name = "FILE", value_parser = Named::read)]
-    code: Option<Named>,
+    #[arg(long, value_name = "FILE")]
+    code: Option<PathBuf>,
+    /// The bytes of those two.
+    #[arg(skip)]
+    enclosed: Enclosed,
     /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
@@ -89,11 +92,12 @@ enum Answer {
     Decided(Box<ProvedVerdict>),
 }
 
-pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(mut args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     if let Some(served) = args.producing.serve(&executor) {
         return served;
     }
     args.producing.configure::<E>()?;
+    args.enclosed = read_files([&args.data, &args.code])?;
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     args.learn_shards(&mut succession, &secret)?;
@@ -291,7 +295,7 @@ impl Args {
             parent: self.parent,
             ..Block { shard, slot, units: self.units, salt, result }.into()
         };
-        let (block, enclosed) = Named::enclose(block, self.data.as_ref(), self.code.as_ref());
+        let (block, enclosed) = (naming(block, &self.enclosed), self.enclosed.clone());
         let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
         Draft {
             block,
@@ -328,11 +332,11 @@ async fn follow(
     let (Manifest { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
     let lacks_bytes = Cell::new(true);
     let submit = async || {
-        let unsent = |it: &Option<Named>| {
-            it.as_ref().filter(|_| lacks_bytes.get()).map(|it| it.bytes.to_vec().into())
+        let unsent = |it: &Option<Sealed>| {
+            it.as_ref().filter(|_| lacks_bytes.get()).map(|it| it.to_vec().into())
         };
-        let receipt =
-            client.submit_block_with(block, unsent(&args.data), unsent(&args.code)).await?;
+        let [data, code] = args.enclosed.each_ref().map(unsent);
+        let receipt = client.submit_block_with(block, data, code).await?;
         lacks_bytes.set(receipt.lacks_bytes);
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
