@@ -230,7 +230,7 @@ class ProxyTest(unittest.TestCase):
     def wait_through(self, backends: int, sound: int, lost_s: float, away_s: float = 0) -> float:
         turns, is_logged, now = itertools.cycle(range(backends)), False, 0.0
 
-        def request(_url: str, body: client.Json | None = None) -> client.Json | None:
+        def request(_url: str, body: client.Json | None = None, *_: bytes) -> client.Json | None:
             nonlocal is_logged, now
             if next(turns) != sound or now < away_s:
                 now += lost_s
@@ -264,7 +264,9 @@ class ProxyTest(unittest.TestCase):
 
     def test_a_node_that_takes_no_blocks_still_gives_its_verdict(self) -> None:
         with (
-            mock.patch("client.request", lambda _, body=None: None if body else VECTORS["verdict"]),
+            mock.patch(
+                "client.request", lambda _, body=None, *_data: None if body else VECTORS["verdict"]
+            ),
             mock.patch("time.sleep"),
             mock.patch("time.monotonic", side_effect=itertools.count()),
         ):

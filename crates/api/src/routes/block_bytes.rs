@@ -111,8 +111,8 @@ pub fn are_lacking(api: &Api, block: &Manifest) -> bool {
 pub async fn get_block_bytes(
     State(api): State<Api>,
     (Extension(client), request): (Extension<Peer>, HeaderMap),
-    Path((shard, slot, part)): Path<(u16, u32, BlockPart)>,
     _: Query<NoKeys>,
+    Path((shard, slot, part)): Path<(u16, u32, BlockPart)>,
 ) -> Result<Response, ErrorBody> {
     let download = find(&api, shard, slot, part)?;
     let key = Key { shard, content: download.content };

@@ -1,5 +1,6 @@
 //! Followers in this process, behind upstreams that each test makes and corrupts.
 
+mod block_bytes;
 mod disks;
 mod forwarding;
 mod gaps;

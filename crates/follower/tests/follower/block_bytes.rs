@@ -1,0 +1,86 @@
+//! Blocks' bytes on their way through a follower.
+
+use crate::{
+    mock::SEED,
+    rig::{Running, Validator, genesis, listen, verdict},
+};
+use axum::{
+    Router,
+    body::Bytes,
+    routing::{get, post},
+};
+use lattice_api::{
+    BlockPart, Parcel,
+    following::UpstreamState::Current,
+    wire::{ErrorBody, ErrorCode, Receipt},
+};
+use lattice_protocol::{Block, Content, Extension, Manifest, Secret, Verdict};
+
+fn block(slot: u32) -> Manifest {
+    let (salt, result) = <_>::default();
+    Manifest {
+        data: Content::of(b"true"),
+        ..Block { shard: 0, slot, units: 1, salt, result }.into()
+    }
+}
+
+/// Each upstream gives its answer for any bytes, and lacks those that do not come with their block.
+async fn behind(answers: [Result<&'static str, ErrorCode>; 2]) -> (Validator, Running) {
+    let (digest, extension) = (block(0).reference().digest, Extension::stating(&block(0)));
+    let validator =
+        Validator::with(&genesis(), &[Verdict { digest, extension, ..verdict(0) }]).await;
+    let mut urls = Vec::new();
+    for answer in answers {
+        let serve =
+            async move || answer.map_err(|code| -> ErrorBody { code.because("it says so") });
+        let take = async |it: Parcel| Receipt {
+            lacks_bytes: it.unread.is_none(),
+            ..Receipt::pending(it.block.message.reference())
+        };
+        let others = Router::new().route("/v1/blocks/0/0/data", get(serve));
+        let (listener, url) = listen().await;
+        tokio::spawn(lattice_api::serve(
+            listener,
+            validator.router(others.route("/v1/blocks", post(take))),
+        ));
+        urls.push(url);
+    }
+    let follower = Running::behind(&[&urls[0], &urls[1]]).await;
+    let is_ready =
+        || follower.is_ready_with(1) && [0, 1].map(|it| follower.state(it)) == [Current; 2];
+    validator.run_until(is_ready).await;
+    (validator, follower)
+}
+
+#[tokio::test]
+async fn one_upstream_can_neither_forge_bytes_nor_say_that_they_are_gone() {
+    use ErrorCode::{Busy, NotKept};
+    for (answers, expected) in [
+        ([Ok("lies"), Ok("true")], Ok("true")),
+        ([Err(NotKept), Ok("true")], Ok("true")),
+        ([Ok("lies"), Err(NotKept)], Err(Busy)),
+        ([Err(NotKept), Err(NotKept)], Err(NotKept)),
+    ] {
+        let (validator, follower) = behind(answers).await;
+        // It draws their order anew each time.
+        for _ in 0..6 {
+            validator.grow(&[]);
+            let served = follower.client.block_bytes(0, 0, BlockPart::Data).await;
+            assert_eq!(served.map_err(|it| it.code().unwrap()), expected.map(Bytes::from));
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_the_bytes_that_a_signed_block_names_are_passed_on() {
+    let (_validator, follower) = behind([Ok(""); 2]).await;
+    let send = async |key, body: &'static str| {
+        let signed = Secret::test_producer(SEED, key).sign(genesis().id(), block(1));
+        let sent = follower.client.submit_block_with(&signed, Some(body.into()), None).await;
+        sent.map(|it| it.lacks_bytes).map_err(|it| it.code().unwrap())
+    };
+    assert_eq!(send(0, "true").await, Ok(false));
+    assert_eq!(send(0, "lies").await, Err(ErrorCode::BadRequest));
+    // A follower may not know a new key, so it asks about the block alone.
+    assert_eq!(send(1, "true").await, Ok(true));
+}
