@@ -37,7 +37,8 @@ It is in the ledger. A quota at the door alone is multiplied by the number of do
 | So many bytes in any `data_kept` | It gives the tightest cap. But a shard that used it up in a minute would be shut out for 59 |
 | A bucket that must hold the next block's length | Short blocks starve a long one, and the planner's free places would depend on the block |
 
-So a shard may run into debt by one block, and then has no free place. The planner and the door needed no change. Every block names its code, and
+So a shard may run into debt by one block, and then has no free place. Its free places are also capped at the number of blocks like its last that it can pay for, or a leader
+would pack a whole backlog of which the ledger takes one. The planner and the door needed no change. Every block names its code, and
 3.2 MB at ten blocks a second would be eight times the quota, so the shard's last four codes are free. They are on the disk once.
 
 `Rules` has a layout that released verifiers hash, so the three rules stand beside it: an optional key that wraps the network's id, and an extension in a motion.

@@ -23,6 +23,8 @@ pub(crate) struct Quotas {
 struct Usage {
     /// When its quota will have paid for all that it has logged.
     paid_us: u64,
+    /// What its last block with any bytes has cost.
+    last_cost_us: u64,
     /// The latest is first.
     codes: Vec<Content>,
 }
@@ -31,6 +33,17 @@ impl Quotas {
     /// It does not depend on the next block's length, so short blocks cannot starve a long one.
     pub fn is_spent(&self, shard: u16, now_us: u64) -> bool {
         self.shards.get(&shard).is_some_and(|it| it.paid_us > now_us + QUOTA_BURST_S * SECOND_US)
+    }
+
+    /// How many more blocks like its last the shard can pay for. A leader that packed more would waste
+    /// other shards' room in its batch.
+    pub fn affordable(&self, shard: u16, now_us: u64) -> usize {
+        let count = |it: &Usage| {
+            let left_us =
+                (QUOTA_BURST_S * SECOND_US).saturating_sub(it.paid_us.saturating_sub(now_us));
+            Some(left_us.checked_div(it.last_cost_us)? as usize + 1)
+        };
+        self.shards.get(&shard).and_then(count).unwrap_or(usize::MAX)
     }
 
     pub fn is_too_long(&self, block: &Manifest) -> bool {
@@ -52,6 +65,7 @@ impl Quotas {
         let bytes: u64 = block.data.iter().chain(&new_code).map(Content::room).sum();
         let cost_us = (bytes * SECOND_US).div_ceil(rules.bytes_per_s.into());
         usage.paid_us = usage.paid_us.max(now_us) + cost_us;
+        usage.last_cost_us = cost_us;
     }
 
     fn kept_until_us(&self, closed_us: u64) -> u64 {

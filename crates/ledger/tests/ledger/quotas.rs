@@ -45,6 +45,7 @@ fn a_shard_over_its_quota_waits_until_time_has_paid_and_holds_up_no_other() {
     let standing = net.ledger.admissibility(&flood[4]);
     assert!(standing == Refusal::ShardOverQuota.into() && standing.may_count());
     net.wait(5);
+    assert_eq!((net.ledger.free_places(0), net.ledger.free_places(1)), (1, 4));
     assert_eq!(net.log(&flood[4..]).logged.len(), 1);
 }
 
