@@ -20,8 +20,6 @@ mod peers;
 mod porter;
 mod search;
 mod stock;
-#[cfg(test)]
-mod tests;
 mod timers;
 
 pub use dock::{Dock, Log};

@@ -90,3 +90,18 @@ pub(crate) fn cut(key: &Key, bytes: &Bytes) -> Option<Vec<Part>> {
     (bytes.len() == key.length() && tree.root() == key.content.root)
         .then(|| (0..).zip(bytes.chunks(PART_BYTES)).map(part).collect())
 }
+
+#[test]
+fn a_part_proves_itself_against_the_signed_root_and_no_changed_one_does() {
+    for length in [1, PIECE_BYTES + 1, PART_BYTES, PART_BYTES + 1, 7 * PART_BYTES - PIECE_BYTES] {
+        let bytes = Bytes::from_iter((0..length).map(|at| (at % 251) as u8));
+        let key = Key { shard: 0, content: Content::of(&bytes).unwrap() };
+        assert_eq!(cut(&key, &bytes.slice(1..)), None);
+        for part in cut(&key, &bytes).unwrap() {
+            assert!(part.belongs_to(&key));
+            let flipped = part.bytes.iter().map(|byte| byte ^ 1).collect();
+            assert!(!Part { bytes: flipped, ..part.clone() }.belongs_to(&key));
+            assert!(!Part { index: part.index ^ 1, ..part }.belongs_to(&key));
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Whole carriers on real links, in virtual time. `--nocapture` prints the figures.
+
+mod network;
+
+use bytes::Bytes;
+use lattice_carrier::{
+    Folder, Key, Later, MOST_STOCK_BYTES, Message, PART_BYTES, Part, Purpose, Reason, Tamper,
+};
+use lattice_link::{
+    Bulk,
+    timers::{ms, secs},
+};
+use lattice_protocol::ValidatorId;
+use network::Network;
+use std::{future::ready, io, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const MB: usize = 1_000_000;
+
+fn p99(sorted: &[Duration]) -> Duration {
+    sorted[sorted.len() * 99 / 100]
+}
+
+fn longest(waits: Vec<Duration>) -> Duration {
+    waits.into_iter().max().unwrap()
+}
+
+/// It answers as if it had every part, with garbage if its number is even, and otherwise not at all.
+fn liar(me: ValidatorId) -> Tamper {
+    Box::new(move |to, message| {
+        let (key, parts) = match message {
+            Message::Lack { key, parts, .. } => (key, parts),
+            Message::Part { key, part, .. } => (key, vec![part.index]),
+            message => return vec![(to, message)],
+        };
+        let garbage = |index| {
+            let part = Part { index, path: Vec::new(), bytes: vec![0; PART_BYTES].into() };
+            (to, Message::Part { key, part, reason: Reason::Asked, holder: Some(me) })
+        };
+        parts.into_iter().filter(|_| me.is_multiple_of(2)).map(garbage).collect()
+    })
+}
+
+fn forge(network: &Network, from: usize, to: ValidatorId, message: &Message) {
+    let bulk = Bulk::new(&postcard::to_stdvec(message).unwrap());
+    network.wires().ports[from].forged.push((to, bulk));
+}
+
+/// Until the links have measured their lines.
+async fn warm_up(network: &Network) {
+    let runs = network.carriers.len() / 8;
+    network.traffic(15, ms(400), MB, runs).await;
+    network.bytes_sent();
+    network.wires().overflows = 0;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_megabyte_takes_one_round_trip_and_no_uplink_carries_twice_the_mean() {
+    let network = Network::honest(150);
+    (0..5).for_each(|nth| network.wires().ports[nth * 31].is_down = true);
+    warm_up(&network).await;
+    let waits = network.traffic(60, ms(50), MB, 35).await;
+    let sent = network.bytes_sent();
+    let (all, most) = (sent.iter().sum::<usize>() as f64, *sent.iter().max().unwrap() as f64);
+    let (copies, skew) = (all / (60 * MB) as f64, most / (all / 145.0));
+    let (median, overflows) = (waits[waits.len() / 2], network.wires().overflows);
+    println!(
+        "{median:?}, p99 {:?}, {copies:.1} copies, {skew:.2}, {overflows} overflows",
+        p99(&waits)
+    );
+    assert!(p99(&waits) < ms(400) && skew < 2.0 && copies < 46.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_honest_holder_feeds_a_dispute_beside_lying_backers() {
+    let network = Network::new(150, |me| (me < 10).then(|| liar(me)), |_, folder| folder);
+    warm_up(&network).await;
+    let block = network.block(0, 5 * MB);
+    network.give(10, &block);
+    network.log(block.0, Some((0..=10).collect()));
+    let wait = longest(network.fetch(11..150, &block, Purpose::Run).await);
+    let sent = network.bytes_sent();
+    let (copies, holders) = (sent.iter().sum::<usize>() / (5 * MB), sent[10] / (5 * MB));
+    println!("{wait:?}, {copies} copies, {holders} by the holder");
+    assert!(wait < secs(3) && copies < 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lying_third_costs_only_time() {
+    let network = Network::new(40, |me| (me % 3 == 1).then(|| liar(me)), |_, folder| folder);
+    for length in [1, MB, 8 << 20] {
+        let block = network.block(0, length);
+        network.submit(0, &block);
+        network.log(block.0, Some((1..40).step_by(3).collect()));
+        let wait = longest(network.fetch((2..40).step_by(3), &block, Purpose::Run).await);
+        println!("{length}: {wait:?}");
+        assert!(wait < secs(5));
+    }
+    assert!(network.carriers[2].figures().bad_messages > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_come_over_lossy_and_thin_lines() {
+    for (loss, mbit_s, limit_s) in [(0.05, 500.0, 5), (0.3, 500.0, 30), (0.001, 4.0, 30)] {
+        let network = Network::honest(7);
+        (network.wires().loss, network.wires().mbit_s) = (loss, mbit_s);
+        let wait = longest(network.traffic(5, secs(6), MB, 4).await);
+        let copies = network.bytes_sent().iter().sum::<usize>() / (5 * MB);
+        println!("{loss} lost, {mbit_s} Mbit/s: {wait:?}, {copies} copies");
+        assert!(wait < secs(limit_s));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_the_log_does_not_name_is_found() {
+    let network = Network::honest(150);
+    for purpose in [Purpose::Run, Purpose::Client] {
+        let block = network.block(0, MB);
+        network.give(77, &block);
+        network.log(block.0, (purpose == Purpose::Run).then(Vec::new));
+        let wait = longest(network.fetch(0..5, &block, purpose).await);
+        println!("{purpose:?}: {wait:?}");
+        assert!(wait < secs(5));
+        assert_eq!(network.folders[0].has(&block.0), purpose == Purpose::Run);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_is_served_to_no_one_and_is_replaced() {
+    let network = Network::honest(7);
+    let block = network.block(0, MB);
+    network.give(1, &(block.0, vec![0; MB].into()));
+    assert!(timeout(secs(5), network.carriers[0].fetch(block.0, Purpose::Client)).await.is_err());
+    network.give(2, &block);
+    network.fetch([0, 1], &block, Purpose::Client).await;
+    sleep(ms(1)).await;
+    assert!(network.folders[1].copies()[&block.0] == block.1);
+    assert_eq!(network.carriers[0].figures().bad_messages, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_withholds_its_data_costs_little_and_delays_only_itself() {
+    let network = Network::honest(20);
+    warm_up(&network).await;
+    let withheld = Vec::from_iter((0..100).map(|_| network.block(99, MB)));
+    let mut fetches = Vec::new();
+    for (key, _) in &withheld {
+        network.log(*key, Some(Vec::new()));
+        fetches.extend(network.carriers.iter().map(|it| it.fetch(*key, Purpose::Run)));
+    }
+    let wait = longest(network.traffic(20, ms(100), MB, 5).await);
+    sleep(secs(10)).await;
+    network.bytes_sent();
+    sleep(secs(10)).await;
+    let kbit_s = network.bytes_sent().into_iter().max().unwrap() * 8 / 10_000;
+    network.submit(0, &withheld[50]);
+    let late = longest(network.fetch(0..20, &withheld[50], Purpose::Run).await);
+    println!("others wait {wait:?}; {kbit_s} kbit/s; {late:?} once it comes");
+    assert!(wait < secs(1) && kbit_s < 2000 && late < secs(2));
+
+    drop(fetches);
+    sleep(secs(40)).await;
+    network.bytes_sent();
+    sleep(secs(10)).await;
+    assert_eq!(network.bytes_sent().iter().sum::<usize>(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_that_ask_without_end_get_a_few_copies_and_delay_no_one() {
+    let network = Network::honest(20);
+    warm_up(&network).await;
+    let (open, closed) = (network.block(0, MB), network.block(0, MB));
+    network.log(open.0, Some(vec![0]));
+    [&open, &closed].into_iter().for_each(|block| network.give(0, block));
+    let pester = async {
+        for _ in 0..500 {
+            for (from, key) in (14..20).flat_map(|from| [(from, open.0), (from, closed.0)]) {
+                let ask = Message::Ask { key, parts: (0..16).collect(), waits: true };
+                (0..5).for_each(|_| forge(&network, from, 0, &ask));
+            }
+            sleep(ms(10)).await;
+        }
+    };
+    let honest = async {
+        sleep(secs(2)).await;
+        longest(network.fetch(1..5, &open, Purpose::Run).await)
+    };
+    let ((), wait) = tokio::join!(pester, honest);
+    let copies = network.carriers[0].figures().bytes_sent as usize / MB;
+    println!("{wait:?}, {copies} copies");
+    assert!(wait < ms(1500) && network.bytes_sent()[0] < 60 * MB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_unlogged_bytes_stays_under_the_cap_and_pushes_out_only_itself() {
+    let network = Network::honest(4);
+    let victim = |key: &Key| key.keepers(0, network.committee.seats()).contains(&1);
+    let block = std::iter::repeat_with(|| network.block(0, 100)).find(|it| victim(&it.0)).unwrap();
+    let keep = |(key, bytes)| {
+        let part = Part { index: 0, path: Vec::new(), bytes };
+        Message::Part { key, part, reason: Reason::ToKeep, holder: None }
+    };
+    forge(&network, 0, 1, &keep(block.clone()));
+    let mut most = 0;
+    for _ in 0..200 {
+        (0..200).for_each(|_| forge(&network, 3, 1, &keep(network.block(0, 100))));
+        sleep(ms(100)).await;
+        most = most.max(network.carriers[1].figures().bytes_in_memory as usize);
+    }
+    assert!((MOST_STOCK_BYTES / 8 * 7..=MOST_STOCK_BYTES).contains(&most), "{most}");
+    assert_eq!(network.fetch([1], &block, Purpose::Client).await, [Duration::ZERO]);
+    sleep(secs(35)).await;
+    assert_eq!(network.carriers[1].figures().bytes_in_memory, 0);
+}
+
+/// It is full until that time.
+struct FullDisk(Arc<dyn Folder>, Instant);
+
+impl Folder for FullDisk {
+    fn has(&self, key: &Key) -> bool {
+        self.0.has(key)
+    }
+
+    fn read(&self, key: Key) -> Later<Option<Bytes>> {
+        self.0.read(key)
+    }
+
+    fn write(&self, key: Key, bytes: Bytes) -> Later<io::Result<()>> {
+        match Instant::now() < self.1 {
+            true => Box::pin(ready(Err(io::ErrorKind::StorageFull.into()))),
+            false => self.0.write(key, bytes),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lane_gets_no_bytes_that_its_folder_could_not_keep() {
+    let until = Instant::now() + secs(10);
+    let network = Network::new(4, |_| None, |_, folder| Arc::new(FullDisk(folder, until)));
+    let block = network.block(0, MB);
+    network.submit(0, &block);
+    let (lane, client) = tokio::join!(
+        network.fetch([1], &block, Purpose::Run),
+        network.fetch([1], &block, Purpose::Client)
+    );
+    assert!(client[0] < secs(2) && (secs(10)..secs(12)).contains(&lane[0]));
+}
