@@ -22,6 +22,9 @@ struct Args {
     /// Let the usual blocks name their parents.
     #[arg(long)]
     linked: bool,
+    /// Give blocks real bytes, which the nodes carry.
+    #[arg(long)]
+    data: bool,
     /// Start no more seeds after a failure.
     #[arg(long)]
     fail_fast: bool,
@@ -34,10 +37,12 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, first_hold, linked, fail_fast, log, shrink } = Args::parse();
+    let Args { seed, count, step, first_hold, linked, data, fail_fast, log, shrink } =
+        Args::parse();
     let draw = |it| if first_hold { Plan::new(it).with_first_hold() } else { Plan::new(it) };
     let draw = |it| if linked { draw(it).with_links() } else { draw(it) };
-    let flags = [(first_hold, " --first-hold"), (linked, " --linked")];
+    let draw = |it| if data { draw(it).with_data() } else { draw(it) };
+    let flags = [(first_hold, " --first-hold"), (linked, " --linked"), (data, " --data")];
     let flags = &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
     let first = if shrink { shrunk(draw(seed)) } else { draw(seed) };
     if shrink || log.is_some() {

@@ -2,6 +2,7 @@
 
 use crate::{
     Millis,
+    cargo::Cargo,
     keys::{Keys, SHARDS},
     load::{Kind, LAST_SHARD},
 };
@@ -15,6 +16,7 @@ use lattice_testnet::{
 use std::sync::Arc;
 
 const RETRY_AFTER: Millis = 2000;
+const BYTES_SENT_EVERY: Millis = 5000;
 /// A producer makes no block while it has one that is this old and not logged.
 const LONGEST_BACKLOG: Millis = 60_000;
 
@@ -27,6 +29,7 @@ pub struct Made {
     pub parent: Option<BlockRef>,
     /// No quorum can get its data, or an ancestor's, so it is owed no verdict (P5).
     pub is_withheld: bool,
+    send_bytes_at: Millis,
 }
 
 struct Unlogged {
@@ -44,8 +47,14 @@ impl Unlogged {
     }
 }
 
+fn block_of(planned: &PlannedBlock, script: &Script, cargo: Option<Cargo>) -> Manifest {
+    let block = sim::block(planned, script).into();
+    cargo.map_or(block, |cargo| cargo.name_in(block))
+}
+
 pub struct Clients {
     script: Arc<Script>,
+    cargo: Option<Cargo>,
     /// Each with its time.
     unmade: Vec<(Millis, PlannedBlock, Option<Kind>)>,
     unlogged: Vec<Unlogged>,
@@ -56,11 +65,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(script: Arc<Script>) -> Self {
+    pub fn new(script: Arc<Script>, cargo: Option<Cargo>) -> Self {
         let usual = script.blocks.iter().filter(|block| block.shard != LAST_SHARD);
         let unmade = usual.map(|&block| (block.due.as_millis() as Millis, block, None)).collect();
         Self {
             script,
+            cargo,
             unmade,
             unlogged: Vec::new(),
             chains: Chains::default(),
@@ -90,7 +100,10 @@ impl Clients {
                 it.block.message.shard == planned.shard && now >= it.made_at + LONGEST_BACKLOG
             };
             if kind.is_some() || !self.unlogged.iter().any(is_stuck) {
-                let block = self.chains.link(&self.script, sim::block(&planned, &self.script));
+                let block =
+                    self.chains.link(&self.script, block_of(&planned, &self.script, self.cargo));
+                let at =
+                    now + self.cargo.filter(|_| kind.is_none()).map_or(0, |it| it.withheld_for);
                 tracing::debug!(ms = now, ?planned, "made");
                 let is_parent = |it: &&Made| {
                     block.parent.is_some_and(|parent| it.block.digest == parent.digest)
@@ -101,7 +114,8 @@ impl Clients {
                 let parent = parent.map(|it| it.block);
                 self.made.push(Made {
                     block: block.reference(),
-                    at: now,
+                    at,
+                    send_bytes_at: at,
                     kind,
                     parent,
                     is_withheld,
@@ -116,12 +130,26 @@ impl Clients {
         self.unlogged.iter_mut().filter(|unlogged| now >= unlogged.send_at).map(send).collect()
     }
 
+    pub fn due_bytes(
+        &mut self,
+        is_decided: impl Fn(&BlockRef) -> bool,
+        now: Millis,
+    ) -> Vec<BlockRef> {
+        let due =
+            self.made.iter_mut().filter(|it| now >= it.send_bytes_at && !is_decided(&it.block));
+        let send = |made: &mut Made| {
+            made.send_bytes_at = now + BYTES_SENT_EVERY;
+            made.block
+        };
+        due.map(send).collect()
+    }
+
     /// As if the blocks that are `lost` were made now.
     pub fn send_again(&mut self, keys: &Keys, is_lost: impl Fn(&BlockRef) -> bool, now: Millis) {
         self.unlogged.clear();
         for made in self.made.iter_mut().filter(|made| is_lost(&made.block)) {
             let planned = self.script.block(made.block.shard, made.block.slot);
-            let block = sim::block(planned.expect("a planned block"), &self.script);
+            let block = block_of(planned.expect("a planned block"), &self.script, self.cargo);
             let block = self.chains.link(&self.script, block);
             made.at = now;
             self.unlogged.push(Unlogged::new(keys, block, now));

@@ -55,8 +55,10 @@ impl Keys {
         let address = |seat| Site::First.of(seat).to_string();
         let mut genesis = Genesis { version, ..Genesis::for_test(seed, rules, address) };
         genesis.reference_probe_ns = Some(MEDIAN_PROBE_NS as u32);
-        if plan.is_linked {
+        if plan.is_linked || plan.cargo.is_some() {
             genesis.version = PROTOCOL_VERSION;
+        }
+        if plan.is_linked {
             genesis.heads = (0..LAST_SHARD).map(|shard| (shard, first_head())).collect();
         }
         let committee = Arc::new(Committee::new(genesis).expect("these rules are valid"));

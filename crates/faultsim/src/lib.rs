@@ -6,6 +6,7 @@
 
 mod address;
 mod ambush;
+mod cargo;
 mod checks;
 mod clients;
 mod drive;

@@ -5,7 +5,7 @@ use crate::{
     keys::{Keys, SHARDS},
     plan::{FOR_GOOD, Plan, Set},
 };
-use lattice_execution::{Lane, LaneFigures, Output, Place, Runner, Worker};
+use lattice_execution::{Lane, LaneFigures, Larder, Output, Place, Runner, Supply, Worker};
 use lattice_ledger::{Band, Ledger, Vote, near_limit_us};
 use lattice_planner::{Agenda, Duty, Planner};
 use lattice_protocol::{BlockRef, Reading, Rules, ValidatorId};
@@ -159,7 +159,8 @@ impl Load {
         (objections.backers, objections.objectors) = (backers, objectors);
         let clock = move || Duration::from_millis(now.load(Relaxed));
         let machine = VirtualMachine(Hardware::new(&script, me, clock.clone()));
-        let lane = Lane::at(Place::alone(), machine, script.rules().clone());
+        let place = Place::alone();
+        let lane = Lane::at(place.clone(), machine, script.rules().clone());
         let (agendas, news) = watch::channel((Agenda::default(), Instant::now()));
         if never_lying.contains(&me) {
             tokio::spawn(drive(lane, news, outputs));
@@ -167,7 +168,7 @@ impl Load {
             let lane = Conduct::new(script, me, lane, clock, objections.clone());
             tokio::spawn(drive(lane, news, outputs));
         }
-        Lookout { me, objections, bands, agendas }
+        Lookout { me, objections, bands, agendas, place, larder: None }
     }
 }
 
@@ -228,6 +229,8 @@ struct Lookout {
     bands: Bands,
     /// Each with the time at which it was shown.
     agendas: watch::Sender<(Agenda, Instant)>,
+    place: Place,
+    larder: Option<Larder>,
 }
 
 impl Worker for Lookout {
@@ -238,10 +241,17 @@ impl Worker for Lookout {
             let shown = bands.entry(open.reference).or_default();
             shown.extend(Some(open.band).filter(|band| !shown.contains(band)));
         }
-        let agenda = planner.agenda(ledger, self.me);
+        let mut agenda = planner.agenda(ledger, self.me);
+        self.larder.iter().for_each(|larder| larder.follow(ledger, &mut agenda, None));
         for Duty { reference: BlockRef { shard, slot, .. }, kind, priority, .. } in &agenda.duties {
             tracing::debug!(shard, slot, ?kind, ?priority, "duty");
         }
         self.agendas.send_replace((agenda, Instant::now()));
+    }
+
+    fn draw_on(&mut self, supply: Arc<dyn Supply>) {
+        let agendas = self.agendas.clone();
+        let wake = move || agendas.send_modify(|(_, shown)| *shown = Instant::now());
+        self.place.stock(self.larder.insert(Larder::new(self.me, supply, wake)).clone());
     }
 }

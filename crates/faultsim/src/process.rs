@@ -3,20 +3,23 @@
 use crate::{
     Millis,
     address::Site,
+    cargo::lies_of,
     drive::Drive,
     keys::Keys,
     load::Load,
     witness::{Notebook, Witness},
 };
+use bytes::Bytes;
+use lattice_carrier::{Folder, Key, Purpose};
 use lattice_ledger::Admissibility;
 use lattice_link::{DATAGRAM_BYTES, Socket};
-use lattice_node::{Applied, Attention, FoundSeat, Handle, NodeError, Setup, Tap};
+use lattice_node::{Applied, Attention, FoundSeat, Handle, Keeping, NodeError, Setup, Tap};
 use lattice_protocol::{Entry, Petition, Secret, ValidatorId};
 use std::{
     collections::BTreeMap,
     io,
     net::SocketAddr,
-    sync::{Arc, mpsc as queue},
+    sync::{Arc, OnceLock, mpsc as queue},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -165,7 +168,7 @@ impl Process {
         let clock = Instant::now();
         let (socket, cable) = MemorySocket::new();
         let (outputs_sender, outputs) = mpsc::channel(64);
-        let notebook = Notebook::default();
+        let (notebook, is_liar) = (Notebook::default(), liar.is_some());
         let (handle, mut node) = lattice_node::start(Setup {
             committee: keys.committee.clone(),
             secret,
@@ -181,6 +184,10 @@ impl Process {
         })?;
         if claims_first_start {
             node.note_first_start();
+        }
+        if is_liar && let Some(mut porter) = node.take_porter() {
+            porter.tamper_with(lies_of(me));
+            tokio::spawn(porter.run());
         }
         let (applied, node) = (handle.subscribe(), tokio::spawn(node.run()));
         drop(entered);
@@ -259,6 +266,24 @@ impl Process {
                 _ = receipts.send((entry, admissibility));
             }
         });
+    }
+
+    /// As its door does.
+    pub fn take_bytes(&self, (key, bytes): (Key, Bytes), spreads: bool) {
+        let handle = self.handle.clone();
+        self.runtime.spawn(async move {
+            if spreads {
+                handle.carrier().spread(key, bytes.clone());
+            }
+            Keeping::of(handle.archive()).write(key, bytes).await
+        });
+    }
+
+    pub fn fetch_for_client(&self, key: Key) -> Arc<OnceLock<Option<Bytes>>> {
+        let (fetch, fetched) = (self.handle.carrier().fetch(key, Purpose::Client), Arc::default());
+        let shared = Arc::<OnceLock<_>>::clone(&fetched);
+        self.runtime.spawn(async move { shared.set(fetch.await) });
+        fetched
     }
 
     /// Why the node stopped, if it has.

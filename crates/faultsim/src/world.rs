@@ -1,5 +1,6 @@
 //! Plays a plan, step by step, under the eyes of the checks.
 
+mod carrying;
 mod deadlines;
 mod histories;
 mod rejoining;
@@ -80,6 +81,7 @@ pub struct Summary {
     pub repeated_handovers: u64,
     pub snapshots_installed: u64,
     pub disks_tested: u64,
+    pub kept_copies_fetched: u64,
     pub liars_shunned: u64,
     /// One for each hold, and one more whenever a draft was dropped.
     pub bases_of_drafts: u64,
@@ -182,7 +184,7 @@ impl<'a> World<'a> {
             machines: plan.hosts.iter().map(machine).collect(),
             readers: plan.hosts.iter().map(|_| Reader::default()).collect(),
             network: Network::new(plan.hosts.len(), fork()),
-            clients: Clients::new(load.script.clone()),
+            clients: Clients::new(load.script.clone(), plan.cargo),
             load,
             rng,
             operators: Operators::new(&keys, plan),
@@ -233,6 +235,7 @@ impl<'a> World<'a> {
         if self.summary.outcome != Outcome::WaitsForEver {
             self.await_elections()?;
             self.await_first_resizing()?;
+            self.check_bytes_are_kept()?;
         }
         self.await_first_handover()?;
         self.count_losses()?;
@@ -430,6 +433,7 @@ impl<'a> World<'a> {
                 process.submit(&self.keys, entry);
             }
         }
+        self.send_bytes();
         self.reform()?;
         self.note_who_can_join();
         for index in 0..self.machines.len() {

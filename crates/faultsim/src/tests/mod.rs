@@ -1,5 +1,6 @@
 //! A few seeds, and plans written out for faults that seeds seldom draw.
 
+mod carrying;
 mod censors;
 mod clocks;
 mod deadlines;

@@ -1,0 +1,57 @@
+//! Blocks with real bytes, which the nodes carry.
+
+use super::{crash, plan};
+use crate::{
+    Outcome, Plan, Summary,
+    cargo::Cargo,
+    liar::Lies,
+    network::Weather,
+    plan::{Aftermath, Fault, Traffic},
+    run,
+};
+
+const LONG: Cargo = Cargo { lengths: &[400_000], only_holder: None, withheld_for: 0 };
+
+fn recovers(plan: &Plan) -> Summary {
+    let summary = run(plan).unwrap_or_else(|error| panic!("seed {} {error:#}", plan.seed));
+    assert!(
+        summary.outcome == Outcome::Recovered && summary.kept_copies_fetched > 0,
+        "{summary:?}"
+    );
+    summary
+}
+
+#[test]
+fn a_few_seeds_keep_every_promise_with_real_bytes() {
+    for seed in [2, 6, 12] {
+        assert!(recovers(&Plan::new(seed).with_data()).disputes > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn one_honest_holder_feeds_disputes_beside_a_third_that_lies_about_the_bytes() {
+    let weather = Weather { delay: 100, loss: 0.01, ..Weather::default() };
+    let mut plan = plan(10, 20_000, vec![(0, Fault::Weather(weather))]);
+    let gang = vec![7, 8, 9];
+    for &liar in &gang {
+        plan.hosts[usize::from(liar)].lies = Some(Lies { tricks: Vec::new(), gang: gang.clone() });
+    }
+    plan.cargo = Some(Cargo { only_holder: Some(0), ..LONG });
+    let summary = recovers(&plan);
+    assert!(summary.disputes > 0 && summary.longest_wait_ms < 20_000, "{summary:?}");
+}
+
+#[test]
+fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
+    let traffic = Traffic { scenario: "traffic.work = '200ms'".into(), ..Traffic::default() };
+    let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
+    let summary = recovers(&Plan { traffic, cargo, ..plan(7, 20_000, Vec::new()) });
+    assert!(summary.rejections == 2 && summary.longest_wait_ms < 20_000, "{summary:?}");
+}
+
+#[test]
+fn power_cuts_of_all_lose_no_bytes_of_an_accepted_block() {
+    let cut = |(at, machine)| (at, crash(machine, Aftermath::PowerCut, 1000));
+    let moments = [12_300, 50_100].into_iter().flat_map(|at| (0..5).map(move |it| (at, it)));
+    recovers(&Plan { cargo: Some(LONG), ..plan(5, 60_000, moments.map(cut).collect()) });
+}

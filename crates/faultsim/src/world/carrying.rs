@@ -1,0 +1,64 @@
+//! Gives blocks' bytes to nodes, and checks at the end that they are kept and can be had.
+
+use super::World;
+use crate::{checks::PROMISED, machine::Machine};
+use anyhow::{Result, ensure};
+use lattice_carrier::Key;
+use lattice_protocol::ValidatorId;
+use rand::seq::IteratorRandom;
+use std::sync::Arc;
+
+impl World<'_> {
+    /// Until a block has its verdict, since the node that took its bytes may be lost with them.
+    pub(super) fn send_bytes(&mut self) {
+        let Some(cargo) = self.plan.cargo else { return };
+        let is_decided = |block: &_| self.history.decided.contains_key(block);
+        for block in self.clients.due_bytes(is_decided, self.now) {
+            let doors = cargo.only_holder.map_or(&self.machines[..], |it| &self.machines[it..=it]);
+            let honest = doors.iter().filter(|machine| machine.is_member(&self.keys));
+            if let Some(process) = honest.filter_map(Machine::serving).choose(&mut self.rng) {
+                process.take_bytes(cargo.of(block.shard, block.slot), cargo.only_holder.is_none());
+            }
+        }
+    }
+
+    /// Each honest backer of an accepted block has its bytes after a power cut, and a client of any node
+    /// gets them from those that are up.
+    pub(super) fn check_bytes_are_kept(&mut self) -> Result<()> {
+        let Some(cargo) = self.plan.cargo else { return Ok(()) };
+        let mut fetches = Vec::new();
+        for (index, machine) in self.machines.iter().enumerate().take(self.plan.validators.into()) {
+            let seat = index as ValidatorId;
+            let is_intact = !machine.has_lost_folder && !machine.is_newcomer && !machine.has_rotted;
+            if !is_intact
+                || !machine.is_member(&self.keys)
+                || self.plan.traffic.liars.contains(&seat)
+            {
+                continue;
+            }
+            let drive = Arc::new(machine.drive.after_power_cut(self.plan.seed));
+            let archive = lattice_store::open(drive, self.keys.network(), seat)?.archive;
+            for open in self.history.accepted.values().filter(|open| open.backers.contains(&seat)) {
+                let (key @ Key { shard, content }, bytes) =
+                    cargo.of(open.block.shard, open.block.slot);
+                let is_kept = archive.blocks().read(&(shard, content)).as_ref() == Some(&bytes);
+                ensure!(is_kept, "data: machine {index} backed {:?}, and lacks it", open.reference);
+                let asked = self.healed[open.block.slot as usize % self.healed.len()];
+                if let Some(process) = self.machines[asked].serving()
+                    && self.healed.contains(&index)
+                {
+                    fetches.push((open.reference, bytes, process.fetch_for_client(key)));
+                }
+            }
+        }
+        self.summary.kept_copies_fetched = fetches.len() as u64;
+        let deadline = self.now + PROMISED;
+        for (block, bytes, fetched) in fetches {
+            while fetched.get().is_none() && self.now < deadline {
+                self.step()?;
+            }
+            ensure!(fetched.get() == Some(&Some(bytes)), "data: a client cannot get {block:?}");
+        }
+        Ok(())
+    }
+}
