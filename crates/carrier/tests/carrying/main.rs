@@ -46,10 +46,16 @@ fn forge(network: &Network, from: usize, to: ValidatorId, message: &Message) {
     network.wires().ports[from].forged.push((to, bulk));
 }
 
-/// Until the links have measured their lines.
+/// Until the links have measured their round trips and uplinks, which they do once data moves.
 async fn warm_up(network: &Network) {
-    let runs = network.carriers.len() / 8;
-    network.traffic(15, ms(400), MB, runs).await;
+    let (all, (key, bytes)) = (network.carriers.len(), network.block(0, PART_BYTES));
+    let part = Part { index: 0, path: Vec::new(), bytes };
+    let part = Message::Part { key, part, reason: Reason::Asked, holder: None };
+    for from in 0..all {
+        (0..all).for_each(|to| forge(network, from, to as ValidatorId, &Message::Have(key)));
+        forge(network, from, ((from + 1) % all) as ValidatorId, &part);
+    }
+    sleep(secs(20)).await;
     network.bytes_sent();
     network.wires().overflows = 0;
 }
