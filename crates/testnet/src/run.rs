@@ -184,6 +184,7 @@ impl Site {
             reference_probe_ns,
             stakes,
             heads: self.plan.scenario.first_heads(),
+            data: self.plan.scenario.traffic.data_rules,
             ..genesis
         };
         write_newcomers(&self.plan, |validator| self.layout.address(validator), &self.folders.out)?;

@@ -56,6 +56,7 @@ fn backs(event: &Event, truth: Truth) -> bool {
 mod tests {
     use super::*;
     use crate::plan::Plan;
+    use lattice_protocol::{Block, Content, Manifest};
     use std::fs;
 
     fn plan_of(lines: &[(u16, u32, &str)]) -> Result<Plan, String> {
@@ -91,6 +92,29 @@ mod tests {
         );
         assert_eq!(plan.block(0, 7).map(|it| it.truth), Some(Truth::Invalid));
         assert!(plan.shortfall().unwrap().contains("only 4 of the 5"));
+    }
+
+    #[test]
+    fn a_line_must_name_the_file_of_the_very_bytes_that_its_block_names() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("right"), "data").unwrap();
+        fs::write(folder.path().join("wrong"), "atad").unwrap();
+        let (salt, result) = <_>::default();
+        let block = Block { shard: 0, slot: 1, units: 1, salt, result };
+        let block = Manifest { data: Content::of(b"data"), ..block.into() };
+        let supply = |data: Option<&str>| {
+            let (file, mut scenario) = (folder.path().join("blocks"), Scenario::parse("").unwrap());
+            let line = serde_json::json!({"block": block, "data": data, "truth": "good"});
+            fs::write(&file, format!("{line}\n")).unwrap();
+            scenario.supply(&file).map_err(|error| format!("{error:#}"))?;
+            Ok::<_, String>(scenario.supplied.remove(0).data)
+        };
+        assert_eq!(supply(Some("right")), Ok(Some(folder.path().join("right"))));
+        for (file, cause) in
+            [(Some("wrong"), "not the data"), (Some("x"), "cannot read"), (None, "both")]
+        {
+            assert!(supply(file).unwrap_err().contains(cause), "{file:?}");
+        }
     }
 
     #[test]

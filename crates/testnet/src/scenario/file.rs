@@ -234,7 +234,12 @@ impl File {
 }
 
 fn check_traffic(traffic: &Traffic, shards: u16) -> Result<(), String> {
+    let data_rules = traffic.data_rules.unwrap_or_default();
+    data_rules.validate().map_err(|error| error.to_string())?;
     match (traffic.hot_shards, traffic.hot_slot) {
+        _ if traffic.bytes.is_some_and(|bytes| bytes.get() > data_rules.longest_bytes) => {
+            Err(format!("`bytes` is over `data_rules.longest_bytes`, {}", data_rules.longest_bytes))
+        }
         (1.., None) => Err("`hot_shards` needs `hot_slot`".into()),
         (hot, _) if hot > shards => Err(format!("{hot} shards are hot, and there are {shards}")),
         _ if traffic.idle_shards >= shards => Err("every shard is idle".into()),
