@@ -7,8 +7,8 @@ use crate::{
     Key, Message, Purpose,
     peers::Peers,
     timers::{
-        ASKED_AT_ONCE, CYCLES_APART, HELD_BACK_FOR, KEEPER_AWAITED_FOR, LONGEST_EXTRA_PATIENCE,
-        PROBE_RETRY, STALLED_AFTER,
+        ASKED_AT_ONCE, CYCLES_APART, FETCHING_KEEPER_AWAITED_FOR, HELD_BACK_FOR,
+        KEEPER_AWAITED_FOR, LONGEST_EXTRA_PATIENCE, PROBE_RETRY, STALLED_AFTER,
     },
 };
 use lattice_link::{Limit, Limiter};
@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 /// A keeper asks so many holders at once until one has served it, since most may be lying backers.
-const ASKED_BY_A_KEEPER: usize = 4;
+const ASKED_BY_A_KEEPER: usize = 8;
 const MOST_ASKED_AT_ONCE: usize = 8;
 /// With 35 holders among 1,023, two rounds in three find one.
 const SOUGHT_AT_ONCE: usize = 32;
@@ -183,7 +183,9 @@ impl Search {
             asking.peers.end_request(from);
             asking.expect(-(self.key.length_of(index) as f64), now);
             if request.waits {
-                gap.rests_until = now + KEEPER_AWAITED_FOR;
+                let is_fetching = self.holders.values().any(|it| *it < Evidence::Hearsay);
+                gap.rests_until = now
+                    + if is_fetching { FETCHING_KEEPER_AWAITED_FOR } else { KEEPER_AWAITED_FOR };
                 self.waited_for.push(from);
             }
             self.due = now;

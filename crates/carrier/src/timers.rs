@@ -14,6 +14,8 @@ pub const PATIENCE: Duration = ms(200);
 pub const LONGEST_EXTRA_PATIENCE: Duration = secs(2);
 /// For a keeper that lacks its part. The part is usually one hop away.
 pub const KEEPER_AWAITED_FOR: Duration = ms(150);
+/// The same once the log names holders. The keeper then has to fetch the part itself.
+pub const FETCHING_KEEPER_AWAITED_FOR: Duration = ms(900);
 /// Once all who may have a part have been asked for it.
 pub const CYCLES_APART: Duration = ms(300);
 /// Without any part in this time, the data is probably withheld, and only one part is asked for.

@@ -4,7 +4,7 @@
 //! comes with spare fragments: a block has about 900 datagrams, and the repair of one takes a round trip.
 
 use crate::{
-    Limit, Link, PAYLOAD_BYTES, Priority, Purpose, Socket,
+    Limit, Limiter, Link, PAYLOAD_BYTES, Priority, Purpose, Socket,
     frame::{Body, Place, payload_bytes},
     kept::{Kept, Sending},
     reassembly::Reassembly,
@@ -16,6 +16,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 pub const MAX_BULK_BYTES: usize = 68 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
+const OUT: usize = 0;
+const IN: usize = 1;
 /// Each costs the receiver a fraction of a millisecond, however short its message is.
 const RESTORATIONS: Limit = Limit::per_second(200);
 
@@ -91,6 +93,8 @@ pub(crate) struct Freight {
     pub reassembly: Reassembly,
     pub kept: Kept,
     arrived: VecDeque<Arrival>,
+    /// Bytes that have gone out and come in.
+    moved: [Limiter; 2],
 }
 
 impl Link {
@@ -121,8 +125,21 @@ impl Link {
         if count > 1 {
             let sending = Sending::new(size, self.last_serial(peer));
             self.freight.kept.add(id, bulk.plain, vec![(peer, sending)], self.now);
-            // The caller holds its backlog back, so only this shows that a higher rate would be of use.
-            self.pacer.note_demand(2 * SLOW_BURST_ON_ORDINARY_LINE);
+            self.note_moved(OUT, count);
+        }
+    }
+
+    /// The caller keeps to the uplink's rate both ways, so no backlog shows that a higher one would be of use.
+    fn note_moved(&mut self, way: usize, fragments: u16) {
+        self.pacer.note_demand(2 * SLOW_BURST_ON_ORDINARY_LINE);
+        let half = self.pacer.rate / 2.0;
+        let limit = Limit { per_second: half, at_once: half / 4.0 };
+        if !self.freight.moved[way].admit(
+            u32::from(fragments) * PAYLOAD_BYTES as u32,
+            limit,
+            self.now,
+        ) {
+            self.uplink.note_strain();
         }
     }
 
@@ -135,6 +152,9 @@ impl Link {
         let Some(fragments) = self.freight.reassembly.gather(from, place, payload, self.now) else {
             return;
         };
+        if place.count > 1 {
+            self.note_moved(IN, place.count);
+        }
         let restorations = &mut self.peers[usize::from(from)].restorations;
         let is_plain = fragments.keys().all(|&index| index < place.count);
         if is_plain || restorations.admit(1, RESTORATIONS, self.now) {

@@ -129,6 +129,9 @@ pub const SOUNDINGS_APART: Duration = secs(60);
 pub const SOUNDINGS_APART_IN_A_STALL: Duration = secs(10);
 /// While a line of about the envelope's rate loses nothing.
 pub const SOUNDINGS_APART_FOR_SPEED: Duration = secs(600);
+/// While blocks' data needs most of the rate. A busy machine holds up its trains, and they then show nothing.
+pub const STRAINED_SOUNDINGS: Retry =
+    Retry::between(secs(2), SOUNDINGS_APART_FOR_SPEED).growing(200, 1);
 
 // Whom it listens to, and what it logs.
 

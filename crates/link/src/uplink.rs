@@ -10,7 +10,7 @@ use crate::{
     sounding::{AMPLE_RATE, FIRST_RATE, HASTE, Sounding, is_slow},
     timers::{
         GAP_BEFORE_QUESTIONS, GRACE, SOUNDINGS_APART, SOUNDINGS_APART_FOR_SPEED,
-        SOUNDINGS_APART_IN_A_STALL,
+        SOUNDINGS_APART_IN_A_STALL, STRAINED_SOUNDINGS,
     },
     train::{Part, Train, WITNESSES},
 };
@@ -35,6 +35,9 @@ pub struct Uplink {
     /// Something since the last tick suggests that the rate is wrong.
     is_doubted: bool,
     is_stalled: bool,
+    is_strained: bool,
+    /// Those under a strain since the rate last changed much.
+    vain_soundings: u32,
     /// The largest share of a message that may have been lost since the last sounding.
     suspected_loss: f64,
     /// The peer of the last message that needed a repair.
@@ -53,6 +56,8 @@ impl Uplink {
             rng: StdRng::seed_from_u64(seed),
             is_doubted: false,
             is_stalled: false,
+            is_strained: false,
+            vain_soundings: 0,
             suspected_loss: 0.0,
             last_loser: None,
             missed_checks: Limiter::default(),
@@ -81,6 +86,11 @@ impl Uplink {
         self.is_stalled = true;
     }
 
+    /// Blocks' data takes most of the rate.
+    pub fn note_strain(&mut self) {
+        self.is_strained = true;
+    }
+
     /// Any share of what it sends may be lost, and no one would ask for a repair.
     fn doubt(&mut self) {
         (self.is_doubted, self.suspected_loss) = (true, 1.0);
@@ -98,6 +108,9 @@ impl Uplink {
         let rest_if_slow =
             if rate < AMPLE_RATE { SOUNDINGS_APART } else { SOUNDINGS_APART_FOR_SPEED };
         (self.is_stalled && has_rested(SOUNDINGS_APART_IN_A_STALL))
+            || (self.is_strained
+                && is_slow(burst, rate)
+                && has_rested(STRAINED_SOUNDINGS.after(self.vain_soundings)))
             || (self.is_doubted && is_outdated(SOUNDINGS_APART))
             || (is_slow(burst, rate) && is_outdated(rest_if_slow))
     }
@@ -126,6 +139,7 @@ impl Link {
         let (burst, rate, now) = (self.pacer.largest_burst, self.pacer.rate, self.now);
         match self.uplink.sounding.take() {
             None if self.uplink.is_due(burst, rate, now) => {
+                self.uplink.vain_soundings += u32::from(self.uplink.is_strained);
                 self.uplink.sounded_burst = self.uplink.sounded_burst.max(burst);
                 let most_length =
                     self.possible_witnesses().len().min(WITNESSES) * MOST_TO_ONE_WITNESS;
@@ -146,7 +160,7 @@ impl Link {
                 self.uplink.sounding = Some((sounding, train));
             }
         }
-        (self.uplink.is_doubted, self.uplink.is_stalled) = (false, false);
+        (self.uplink.is_doubted, self.uplink.is_stalled, self.uplink.is_strained) = <_>::default();
     }
 
     /// Those that answer its checks. If most do not, this node's own line may be dropping them.
@@ -197,6 +211,7 @@ impl Link {
         (self.uplink.sounded, self.pacer.largest_burst) = (Some(self.now), 0);
         self.uplink.suspected_loss = 0.0;
         if sounding.has_changed_much() {
+            self.uplink.vain_soundings = 0;
             let mbit_s = format_args!("{:.1}", sounding.rate * 8e-6);
             tracing::info!(%mbit_s, "measured this node's uplink, and will send at that rate");
         }
