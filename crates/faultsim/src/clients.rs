@@ -47,9 +47,10 @@ impl Unlogged {
     }
 }
 
+/// Those that the script withholds stand for a chain that brings its data itself.
 fn block_of(planned: &PlannedBlock, script: &Script, cargo: Option<Cargo>) -> Manifest {
     let block = sim::block(planned, script).into();
-    cargo.map_or(block, |cargo| cargo.name_in(block))
+    cargo.filter(|_| !script.is_withheld(planned)).map_or(block, |cargo| cargo.name_in(block))
 }
 
 pub struct Clients {
@@ -115,7 +116,7 @@ impl Clients {
                 self.made.push(Made {
                     block: block.reference(),
                     at,
-                    send_bytes_at: at,
+                    send_bytes_at: if block.data.is_some() { at } else { Millis::MAX },
                     kind,
                     parent,
                     is_withheld,

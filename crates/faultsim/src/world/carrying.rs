@@ -38,7 +38,8 @@ impl World<'_> {
             }
             let drive = Arc::new(machine.drive.after_power_cut(self.plan.seed));
             let archive = lattice_store::open(drive, self.keys.network(), seat)?.archive;
-            for open in self.history.accepted.values().filter(|open| open.backers.contains(&seat)) {
+            let carried = self.history.accepted.values().filter(|open| open.block.data.is_some());
+            for open in carried.filter(|open| open.backers.contains(&seat)) {
                 let (key @ Key { shard, content }, bytes) =
                     cargo.of(open.block.shard, open.block.slot);
                 let is_kept = archive.blocks().read(&(shard, content)).as_ref() == Some(&bytes);
