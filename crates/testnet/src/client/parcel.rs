@@ -1,5 +1,6 @@
 //! What a producer sends for one block, and when its bytes go with it.
 
+use super::locked;
 use crate::{
     plan::{Plan, PlannedBlock},
     scenario::Supplied,
@@ -7,7 +8,10 @@ use crate::{
 use anyhow::Result;
 use bytes::Bytes;
 use lattice_protocol::{Manifest, Signed};
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 /// The node that took a block's bytes may have died with them. Later pauses double, or a backlog would
 /// multiply the bytes. A receipt says nothing sooner, since few tries wait for one.
@@ -18,8 +22,8 @@ pub(super) struct Parcel {
     pub block: Signed<Manifest>,
     /// If it is the chain's own.
     pub supplied: Option<Supplied>,
-    /// No earlier block has named its code.
-    pub has_new_code: bool,
+    /// When its code was last sent, with any of the blocks that name it.
+    pub code_sent: Arc<Mutex<Option<Duration>>>,
 }
 
 /// A block's data, and its code.
@@ -49,6 +53,11 @@ impl Parcel {
             return Ok(Load::default());
         }
         *sent = Some(now);
-        self.load(plan, self.has_new_code || now >= self.planned.due + SENT_AGAIN_AFTER)
+        // Many blocks wait while one code is compiled.
+        let mut code_sent = locked(&self.code_sent);
+        let with_code =
+            code_sent.is_none_or(|at| now >= at.max(self.planned.due) + SENT_AGAIN_AFTER);
+        *code_sent = if with_code { Some(now) } else { *code_sent };
+        self.load(plan, with_code)
     }
 }
