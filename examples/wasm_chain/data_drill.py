@@ -148,7 +148,7 @@ class Network:
         return read_verdicts(self.dir / "verdicts.jsonl")
 
     def total(self, figure: str) -> int:
-        return sum(lane[figure] for lane in self.lanes())
+        return sum(int(lane[figure]) for lane in self.lanes())
 
     def data(self, index: int, block: Block) -> bytes:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
