@@ -124,10 +124,10 @@ class Network:
         blocks = get(self.api, "/v1/blocks")["blocks"]
         return {(it["shard"], it["slot"]) for it in blocks if it.get("waits_for") == "data"}
 
-    def withhold(self, block: Block) -> None:
+    def withhold(self, block: Block) -> str:
         """Has it logged without its data."""
         words = [self.bin / "wasm-liar", f"--node=http://{self.api}", "--key=producer.key"]
-        run(*words, *block.flags(), cwd=self.dir)
+        return run(*words, *block.flags(), cwd=self.dir)
 
     def decide(self, block: Block, *lies: list[object]) -> Block:
         """The producer is in league with any liars, and sends no data until they are heard."""
@@ -148,7 +148,7 @@ class Network:
         return read_verdicts(self.dir / "verdicts.jsonl")
 
     def total(self, figure: str) -> int:
-        return sum(int(lane[figure]) for lane in self.lanes())
+        return sum(lane[figure] for lane in self.lanes())
 
     def data(self, index: int, block: Block) -> bytes:
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
