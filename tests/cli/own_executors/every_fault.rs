@@ -124,8 +124,8 @@ impl Network {
     fn submit(&self, shard: u16, slot: u32, kind: u8, flags: &str) -> Output {
         let salt = salt(shard, slot, kind);
         self.folder.write(&salt, &salt);
-        let code = if self.names_code { format!("--code {salt}") } else { String::new() };
-        let block = format!("--slot {slot} --salt {salt} --data {salt} {code} --units 5000000");
+        let code = if self.names_code { format!(" --code {salt}") } else { String::new() };
+        let block = format!("--slot {slot} --salt {salt} --data {salt}{code} --units 5000000");
         self.ask(slot % 4, &format!("submit --key s{shard}.key {block} {flags}"))
     }
 
