@@ -213,6 +213,9 @@ impl File {
         for (event, span) in scenario.events.iter().zip(spans) {
             let shards = scenario.shards_at(event.at);
             match event.kind {
+                _ if traffic.bytes.is_some() && event.denies_brought_data() => {
+                    return Err((span, super::LACK_BESIDE_BYTES.into()));
+                }
                 Kind::AddShards { .. } if shards > MAX_SHARDS => {
                     return Err((span, format!("a network has at most {MAX_SHARDS} shards")));
                 }

@@ -2,7 +2,7 @@
 
 mod links;
 
-use super::{Hardware, Scenario, values::Period};
+use super::{Event, Hardware, LACK_BESIDE_BYTES, Scenario, values::Period};
 use crate::{plan::Truth, records::files};
 use anyhow::{Context, Result, ensure};
 use lattice_protocol::{Content, Manifest};
@@ -73,6 +73,11 @@ impl Scenario {
                 "{name} has two blocks for shard {shard}, slot {slot}"
             );
         }
+        let has_data = blocks.iter().any(|it| it.block.data.is_some());
+        ensure!(
+            !has_data || !self.events.iter().any(Event::denies_brought_data),
+            LACK_BESIDE_BYTES
+        );
         let (folder, mut known) = (file.parent().unwrap_or(file), BTreeMap::new());
         for supplied in &mut blocks {
             let Manifest { shard, slot, .. } = supplied.block;

@@ -57,6 +57,11 @@ fn errors_name_the_line_and_the_cause() {
         ("\n[traffic]\nhot_shards = 2".into(), 2, "needs `hot_slot`"),
         ("traffic.bytes = 9000000".into(), 1, "over `data_rules.longest_bytes`"),
         ("traffic.data_rules.kept_s = 0".into(), 1, "at least a second"),
+        (
+            format!("traffic.bytes = 9\n{}", event("kind = 'no-data'\ngroup = 'all'")),
+            4,
+            "use `withhold-data`",
+        ),
         ("traffic.idle_shards = 40".into(), 1, "every shard is idle"),
         ("traffic = { hot_shards = 41, hot_slot = '1s' }".into(), 1, "there are 40"),
         ("duration = '1h'\ntraffic = { hot_shards = 1, hot_slot = '1ms' }".into(), 1, "blocks"),
