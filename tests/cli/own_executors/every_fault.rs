@@ -122,9 +122,12 @@ impl Network {
     }
 
     fn submit(&self, shard: u16, slot: u32, kind: u8, flags: &str) -> Output {
-        let salt = salt(shard, slot, kind);
+        // Shards that name new code in each block take turns, so each has one good code and one cursed.
+        let [salt, code] = [slot, 99].map(|slot| salt(shard, slot, kind));
         self.folder.write(&salt, &salt);
-        let code = if self.names_code { format!(" --code {salt}") } else { String::new() };
+        let code_file = format!("{salt}.code");
+        self.folder.write(&code_file, &code);
+        let code = if self.names_code { format!(" --code {code_file}") } else { String::new() };
         let block = format!("--slot {slot} --salt {salt} --data {salt}{code} --units 5000000");
         self.ask(slot % 4, &format!("submit --key s{shard}.key {block} {flags}"))
     }
