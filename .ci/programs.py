@@ -16,7 +16,7 @@ from pathlib import Path
 BUILD = (
     "cargo test --workspace --tests --examples --no-run --message-format=json-render-diagnostics"
 )
-CRATES_WITHOUT_A_CLOCK = {"ledger", "node", "planner", "protocol", "rules", "testnet"}
+CRATES_WITHOUT_A_CLOCK = {"carrier", "ledger", "node", "planner", "protocol", "rules", "testnet"}
 
 
 @dataclass(frozen=True)

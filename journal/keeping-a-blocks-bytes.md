@@ -66,4 +66,5 @@ every file for good by asking for it. So a file goes in two steps: it first coun
 - Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
   Now each shard leaves free a third of what it holds, as a switch shares its buffers. Many large shards together can still leave little.
 - Nothing checks that a validator still holds what it must, and a damaged file is not fetched again unless a block needs it. A block that only liars ran has no honest holder, but such a block's verdict is wrong anyway.
+- Newcomers are not handed what leavers keep. After an election that replaces all who ran a block, only the leavers' own APIs serve it.
 - A validator that reads a block late, after its verdict, keeps its bytes for only two minutes.

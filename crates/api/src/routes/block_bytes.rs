@@ -127,7 +127,8 @@ pub async fn get_block_bytes(
 }
 
 fn find(api: &Api, shard: u16, slot: u32, part: BlockPart) -> Result<Download, ErrorBody> {
-    let history = api.history()?;
+    // A node that has lost its seat may be the last to hold them.
+    let history = api.history_that(|it| it.find(shard, slot).is_ok_and(|it| it.is_some()))?;
     let ledger = history.ledger();
     if let Some(block) = undecided(ledger, shard, slot) {
         return Download::of_undecided(block, part);

@@ -1,6 +1,9 @@
 //! Blocks that come with their bytes, and clients that ask for those.
 
-use crate::network::{Network, SEED, eventually, reading};
+use crate::{
+    lagging::{await_all_in_force, petition, rotation_of_3},
+    network::{Network, SEED, eventually, reading},
+};
 use axum::body::Bytes;
 use lattice_api::{BlockPart, wire::ErrorCode};
 use lattice_protocol::{Content, Decision, Finding, Manifest, Secret, Signed};
@@ -29,18 +32,20 @@ fn held(network: &Network, member: usize) -> u64 {
     network.members[member].handle.archive().blocks().bytes().files
 }
 
+/// Returns once `member` has the verdict.
+async fn accept(network: &Network, block: &Signed<Manifest>, member: u16) -> Decision {
+    let (block, valid) = (block.message.reference(), reading(Finding::Valid, 300));
+    let [_, checker] = network.back(block, 300).await;
+    network.count(checker, block, valid).await;
+    network.verdict(member, block).await.verdict.decision
+}
+
 #[tokio::test]
 async fn bytes_go_to_one_node_and_come_back_from_any() {
     let (network, data, code) = (Network::ready().await, bytes(300_000, 0), bytes(20_000, 1));
     let block = sign(&network, (0, 1), &data, &code);
-    let accept = async {
-        let (reference, valid) = (block.message.reference(), reading(Finding::Valid, 300));
-        let [_, checker] = network.back(reference, 300).await;
-        network.count(checker, reference, valid).await;
-        network.verdict(2, reference).await.verdict.decision
-    };
     let send = network.client(1).submit_block_with(&block, Some(data.clone()), Some(code.clone()));
-    let (receipt, decision) = tokio::join!(send, accept);
+    let (receipt, decision) = tokio::join!(send, accept(&network, &block, 2));
     assert_eq!((receipt.unwrap().lacks_bytes, decision), (false, Decision::Accept));
     assert_eq!([0, 1].map(|member| held(&network, member)), [0, 2]);
 
@@ -56,6 +61,21 @@ async fn bytes_go_to_one_node_and_come_back_from_any() {
     assert_eq!(headers["etag"], format!("\"{}\"", block.message.data.unwrap().root));
     let again = http.get(&url).header("if-none-match", &headers["etag"]).send().await.unwrap();
     assert_eq!(again.status(), 304);
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_its_seat_still_serves_what_it_holds() {
+    let (network, data) = (Network::ready().await, bytes(50_000, 0));
+    let (block, leaver) = (sign(&network, (0, 1), &data, &[]), network.client(3));
+    let send = leaver.submit_block_with(&block, Some(data.clone()), None);
+    tokio::join!(send, accept(&network, &block, 3)).0.unwrap();
+    petition(&network, &rotation_of_3(&network, 3)).await.unwrap();
+    await_all_in_force(&network).await;
+    eventually(async || {
+        network.members[3].handle.wait().filter(|it| matches!(it, lattice_node::Wait::Key { .. }))
+    })
+    .await;
+    assert_eq!(leaver.block_bytes(0, 1, BlockPart::Data).await.unwrap(), data);
 }
 
 #[tokio::test]

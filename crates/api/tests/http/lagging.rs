@@ -35,7 +35,7 @@ async fn last_word(ask: impl AsyncFn() -> Result<Outcome, ClientError>) -> Answe
     .await
 }
 
-async fn petition(network: &Network, petition: &Petition) -> Answer {
+pub async fn petition(network: &Network, petition: &Petition) -> Answer {
     last_word(async || Ok(network.client(0).petition(petition).await?.status)).await
 }
 
@@ -58,7 +58,7 @@ fn motion(network: &Network, validator: u16, serial: u32, change: Change) -> (Mo
     (motion, Petition::Motion(signed))
 }
 
-fn rotation_of_3(network: &Network, nth: u16) -> Petition {
+pub fn rotation_of_3(network: &Network, nth: u16) -> Petition {
     let (id, new) = (network.committee.id(), Secret::test_newcomer(SEED, nth));
     let changes = vec![Change::Keys { validator: 3, identity: new.identity() }];
     let proposal = network.members[0].handle.settled().ledger.proposal(3, changes);
@@ -87,7 +87,7 @@ async fn replace_producer(network: &Network) -> Petition {
     signed
 }
 
-async fn await_all_in_force(network: &Network) {
+pub async fn await_all_in_force(network: &Network) {
     let passed = async || network.client(0).motions().await.unwrap().motions;
     eventually(async || passed().await.iter().all(|it| !it.has_passed()).then_some(())).await;
 }
