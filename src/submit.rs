@@ -1,5 +1,7 @@
 use crate::{
-    evidence, exit, genesis, key_files,
+    evidence,
+    exit::{self, Unavailable},
+    genesis, key_files,
     output::{Output, describe},
     producing::{self, Draft, naming, read_files},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
@@ -157,10 +159,20 @@ fn submit(
     let committee = succession.current();
     let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
     let late = format!("nothing was final in {time}; to try again, give --units {units}");
+    let awaited = Cell::new(None);
     let answer = args.ask_in_time(&late, async |client| {
         await_node(client).await?;
         check_network(client, committee).await?;
-        Ok(follow(client, block, args).await?)
+        Ok(follow(client, block, args, &awaited).await?)
+    });
+    let answer = answer.map_err(|mut error| {
+        if let Some((Unavailable(said), awaited)) = error.downcast_mut().zip(awaited.get()) {
+            *said += &format!(
+                "\nThe node last said that the block {}.",
+                describe_wait(awaited, &block.message)
+            );
+        }
+        error
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
@@ -324,10 +336,25 @@ fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
     BTreeSet::from_iter(shards.chain(shards_of(succession.first(), secret))).into_iter().collect()
 }
 
+fn describe_wait(awaited: WaitsFor, block: &Manifest) -> String {
+    match awaited {
+        WaitsFor::Data => {
+            "is in the log, and waits until validators get its data and run it".into()
+        }
+        WaitsFor::Parent => format!(
+            "waits for its parent in slot {}, which is not in the log or has no verdict",
+            block.parent.map_or(0, |it| it.slot)
+        ),
+        WaitsFor::Proof => "is in the log by its upstreams' word, and waits for its verdict".into(),
+    }
+}
+
+/// `awaited` gets what the last receipt said that the block waits for.
 async fn follow(
     client: &Client,
     block: &Signed<Manifest>,
     args: &Args,
+    awaited: &Cell<Option<WaitsFor>>,
 ) -> Result<Answer, ClientError> {
     let (Manifest { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
     let lacks_bytes = Cell::new(true);
@@ -338,6 +365,7 @@ async fn follow(
         let [data, code] = args.enclosed.each_ref().map(unsent);
         let receipt = client.submit_block_with(block, data, code).await?;
         lacks_bytes.set(receipt.lacks_bytes);
+        awaited.set(receipt.waits_for);
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
             && !has_told.get()
@@ -346,6 +374,12 @@ async fn follow(
         {
             tell!("{summary}");
             has_told.set(true);
+        }
+        // A follower is about to have the verdict, and holds a question for it until its next height.
+        if receipt.waits_for == Some(WaitsFor::Proof)
+            && let Ok(Some(proved)) = client.verdict(shard, slot).await
+        {
+            return Ok((proved.verdict.block() == receipt.block).then_some(()));
         }
         Ok((receipt.status != Outcome::Pending).then_some(()))
     };

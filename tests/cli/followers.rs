@@ -332,6 +332,8 @@ async fn a_motion_makes_a_shard_a_chain_whose_head_a_follower_proves() {
     let said = homes.folder.run(&submit(1, 1, &state), 0);
     let first = said.split("--parent ").nth(1).expect(&said).trim();
     homes.folder.says(&submit(3, 2, &state), 1, "reject, orphan");
+    let early = format!("{} --timeout 12s", submit(0, 9, &format!("8:{state}:{state}")));
+    homes.folder.says(&early, 3, "waits for its parent in slot 8");
 
     // A child that comes first, and to another node, keeps its place until its parent is there.
     let key: serde_json::Value = serde_json::from_str(&homes.folder.read("p.key")).unwrap();
