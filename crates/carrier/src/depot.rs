@@ -38,6 +38,7 @@ pub struct Depot {
     /// Only to ask what it has.
     folder: Arc<dyn Folder>,
     log: Option<Arc<dyn Log>>,
+    logs_shown: u64,
     open: BTreeSet<Key>,
     stock: Stock,
     reading: BTreeSet<Key>,
@@ -64,6 +65,7 @@ impl Depot {
         Self {
             folder,
             log,
+            logs_shown: 0,
             open,
             stock,
             reading,
@@ -94,12 +96,12 @@ impl Depot {
     }
 
     pub fn set_lines(&mut self, lines: Lines) {
-        self.asking.peers.lines = lines;
+        self.asking.peers.set_lines(lines);
     }
 
     pub fn set_log(&mut self, log: Option<Arc<dyn Log>>) {
         self.open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
-        self.log = log;
+        (self.log, self.logs_shown) = (log, self.logs_shown + 1);
     }
 
     /// Asks for what is due, and says when to call again. Call it after anything else.
@@ -107,15 +109,19 @@ impl Depot {
         if now >= self.next_sweep {
             self.sweep(now);
         }
-        let Self { searches, asking, turns, log, .. } = self;
+        let Self { searches, asking, turns, log, logs_shown, .. } = self;
         let order = |(key, it): (&Key, &Search)| {
             (it.purpose == Some(Purpose::Client), turns.get(&key.shard).copied(), it.began, *key)
         };
         let mut due = Vec::from_iter(searches.iter().filter(|(_, it)| now >= it.due).map(order));
         due.sort();
         for (.., key) in due {
-            let logged = || log.as_ref().map(|log| log.holders(&key)).unwrap_or_default();
-            if searches.get_mut(&key).is_some_and(|search| search.step(logged, asking, now)) {
+            let search = searches.get_mut(&key).expect("it was just listed");
+            if search.log_seen.replace(*logs_shown) != Some(*logs_shown) {
+                let holders = log.iter().flat_map(|log| log.holders(&key));
+                holders.for_each(|peer| search.note_holder(peer, Evidence::SaysSo, now));
+            }
+            if search.step(asking, now) {
                 turns.insert(key.shard, now);
             }
         }

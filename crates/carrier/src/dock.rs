@@ -2,7 +2,7 @@
 
 use crate::{Key, peers::Lines, timers::LINES_SHOWN_EVERY};
 use lattice_link::{Arrival, Bulk, Link, Socket};
-use lattice_protocol::{Seats, ValidatorId};
+use lattice_protocol::{Committee, ValidatorId};
 use std::{
     collections::BTreeSet,
     sync::Arc,
@@ -52,10 +52,10 @@ impl Dock {
     }
 
     /// Call it on every tick.
-    pub fn show_lines(&mut self, link: &Link, seats: &Seats, now: Instant) {
+    pub fn show_lines(&mut self, link: &Link, committee: &Committee, now: Instant) {
         if self.lines_shown.is_none_or(|at| now >= at + LINES_SHOWN_EVERY) {
             self.lines_shown = Some(now);
-            self.lines.send_replace(Lines::of(link, seats));
+            self.lines.send_replace(Lines::of(link, committee));
         }
     }
 

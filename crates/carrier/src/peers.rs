@@ -5,7 +5,7 @@ use crate::{
     timers::{PATIENCE, STRUCK_FOR},
 };
 use lattice_link::{Limit, Limiter, Link, timers::SHUNNED_FOR};
-use lattice_protocol::{Seats, ValidatorId};
+use lattice_protocol::{Committee, Seats, ValidatorId};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -20,6 +20,7 @@ const SENT: Limit = Limit { per_second: 13e6, at_once: (WINDOW * PART_BYTES) as 
 /// What the link has measured.
 #[derive(Clone)]
 pub struct Lines {
+    era: u64,
     pub seats: Seats,
     /// Of the uplink, in bytes a second. The downlink is taken to be no slower.
     pub rate: f64,
@@ -28,11 +29,12 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn of(link: &Link, seats: &Seats) -> Self {
+    pub fn of(link: &Link, committee: &Committee) -> Self {
+        let seats = committee.seats();
         let round_trip =
             |peer| (seats.contains(peer) && !link.is_lost(peer)).then(|| link.round_trip(peer));
         let round_trips = (0..seats.id_space() as ValidatorId).map(round_trip).collect();
-        Self { seats: seats.clone(), rate: link.uplink_rate(), round_trips }
+        Self { era: committee.era(), seats: seats.clone(), rate: link.uplink_rate(), round_trips }
     }
 
     pub fn time_of_parts(&self, parts: usize) -> Duration {
@@ -61,6 +63,14 @@ pub struct Peers {
 impl Peers {
     pub fn new(me: ValidatorId, lines: Lines) -> Self {
         Self { me, lines, peers: BTreeMap::new() }
+    }
+
+    /// A new era may have given a banned peer's seat to another operator.
+    pub fn set_lines(&mut self, lines: Lines) {
+        if lines.era != self.lines.era {
+            self.peers.values_mut().for_each(|peer| peer.banned = None);
+        }
+        self.lines = lines;
     }
 
     fn of(&mut self, peer: ValidatorId) -> &mut Peer {

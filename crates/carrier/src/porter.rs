@@ -11,7 +11,7 @@ use crate::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_link::{Arrival, Bulk, Link};
-use lattice_protocol::{Seats, ValidatorId};
+use lattice_protocol::{Committee, ValidatorId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -57,11 +57,12 @@ pub struct Porter {
 impl Porter {
     pub fn new(
         me: ValidatorId,
-        (link, seats): (&Link, &Seats),
+        link: &Link,
+        committee: &Committee,
         calls: Calls,
         folder: Arc<dyn Folder>,
     ) -> (Self, Dock) {
-        let lines = Lines::of(link, seats);
+        let lines = Lines::of(link, committee);
         let depot = Depot::new(me, lines.clone(), folder.clone(), Instant::now());
         let (arrivals, lines, log) =
             (mpsc::channel(WAITING_ARRIVALS), watch::channel(lines), watch::channel(None));

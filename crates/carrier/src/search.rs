@@ -21,7 +21,7 @@ const ASKED_BY_A_KEEPER: usize = 8;
 const MOST_ASKED_AT_ONCE: usize = 8;
 /// With 35 holders among 1,023, two rounds in three find one.
 const SOUGHT_AT_ONCE: usize = 32;
-/// The messages that a node sends for all data that does not come.
+/// The messages that a node sends for all data that does not come, and as many for its clients.
 const PROBES: Limit = Limit::per_second(300);
 /// Headers and spare fragments.
 const WIRE_PER_BYTE: f64 = 1.14;
@@ -34,12 +34,31 @@ pub enum Evidence {
     Hearsay,
 }
 
+/// A limit that opens at one moment for all searches that wait, so that they pass in their shards' turns.
+#[derive(Default)]
+struct Gate {
+    spent: Limiter,
+    shut_until: Option<Instant>,
+}
+
+impl Gate {
+    /// `None` if it is open.
+    fn opens_at(&mut self, limit: Limit, now: Instant) -> Option<Instant> {
+        self.shut_until.take_if(|until| now >= *until);
+        if self.shut_until.is_none() && self.spent.room(limit, now) <= 0.0 {
+            self.shut_until = Some(now + self.spent.wait_for(0.0, limit, now) + HELD_BACK_FOR);
+        }
+        self.shut_until
+    }
+}
+
 /// What all searches share.
 pub struct Asking {
     pub peers: Peers,
     /// Requests are paced, so that their answers do not fill the queue before this node's downlink.
-    answers: Limiter,
-    probes: Limiter,
+    answers: Gate,
+    /// Of others, and of clients.
+    probes: [Gate; 2],
     pub said: Vec<(ValidatorId, Message)>,
 }
 
@@ -55,11 +74,11 @@ impl Asking {
     }
 
     fn expect(&mut self, bytes: f64, now: Instant) {
-        self.answers.spend(bytes, self.downlink(), now);
+        self.answers.spent.spend(bytes, self.downlink(), now);
     }
 
-    fn has_room(&self, now: Instant) -> bool {
-        self.answers.room(self.downlink(), now) > 0.0
+    fn has_room_at(&mut self, now: Instant) -> Option<Instant> {
+        self.answers.opens_at(self.downlink(), now)
     }
 }
 
@@ -95,6 +114,8 @@ pub struct Search {
     pub requested: Instant,
     /// When it next has something to do.
     pub due: Instant,
+    /// The last state of the log whose holders it knows.
+    pub log_seen: Option<u64>,
     gaps: BTreeMap<u32, Gap>,
     holders: BTreeMap<ValidatorId, Evidence>,
     /// Each peer may name one, or a liar would name all.
@@ -120,6 +141,7 @@ impl Search {
             began: now,
             requested: now,
             due: now,
+            log_seen: None,
             gaps,
             holders,
             informers,
@@ -147,7 +169,8 @@ impl Search {
 
     pub fn add_gap(&mut self, index: u32, keepers: Vec<ValidatorId>, now: Instant) {
         let (tries, asked, awaited) = <_>::default();
-        self.gaps.entry(index).or_insert(Gap { keepers, tries, asked, awaited, rests_until: now });
+        let new = Gap { keepers: Vec::new(), tries, asked, awaited, rests_until: now };
+        self.gaps.entry(index).or_insert(new).keepers = keepers;
         self.due = now;
     }
 
@@ -203,28 +226,29 @@ impl Search {
         asking.said.extend(self.waited_for.iter().map(|&peer| (peer, Message::Enough(self.key))));
     }
 
-    /// Asks for what is due, and says whether there was any. `logged` gives the holders that the log knows.
-    pub fn step(
-        &mut self,
-        logged: impl FnOnce() -> Vec<ValidatorId>,
-        asking: &mut Asking,
-        now: Instant,
-    ) -> bool {
+    /// Asks for what is due, and says whether there was any.
+    pub fn step(&mut self, asking: &mut Asking, now: Instant) -> bool {
         let said_before = asking.said.len();
         self.give_up_on_late_peers(&mut asking.peers, now);
-        logged().into_iter().for_each(|peer| self.note_holder(peer, Evidence::SaysSo, now));
         let is_stalled = self.is_stalled(&asking.peers, now);
         let gaps_due = if is_stalled { None } else { self.ask_for_gaps(asking, now) };
         let is_probing = is_stalled || self.is_at_a_loss;
-        if is_probing && now >= self.next_probe && asking.probes.room(PROBES, now) > 0.0 {
-            self.probe(is_stalled, asking, now);
+        if is_probing && now >= self.next_probe {
+            match asking.probes[self.gate()].opens_at(PROBES, now) {
+                Some(later) => self.next_probe = later,
+                None => self.probe(is_stalled, asking, now),
+            }
         }
         let awaited = self.gaps.values().flat_map(|gap| &gap.awaited);
         let deadlines = awaited.map(|request| request.deadline(&asking.peers));
-        let probe_due = is_probing.then(|| self.next_probe.max(now + 10 * HELD_BACK_FOR));
+        let probe_due = is_probing.then_some(self.next_probe);
         self.due =
             deadlines.chain(gaps_due).chain(probe_due).fold(now + CYCLES_APART, Instant::min);
         asking.said.len() > said_before
+    }
+
+    fn gate(&self) -> usize {
+        usize::from(self.purpose == Some(Purpose::Client))
     }
 
     fn give_up_on_late_peers(&mut self, peers: &mut Peers, now: Instant) {
@@ -246,8 +270,10 @@ impl Search {
         let idle = self.gaps.iter().filter(|(_, gap)| gap.awaited.is_empty());
         for (index, rests_until) in Vec::from_iter(idle.map(|(&index, it)| (index, it.rests_until)))
         {
-            if now < rests_until || !asking.has_room(now) {
-                note_due(rests_until.max(now + HELD_BACK_FOR));
+            if let Some(later) =
+                (now < rests_until).then_some(rests_until).or_else(|| asking.has_room_at(now))
+            {
+                note_due(later);
                 continue;
             }
             let (sources, width) =
@@ -319,7 +345,8 @@ impl Search {
     /// for one part, which shows as well as all whether the data can be had.
     fn probe(&mut self, is_stalled: bool, asking: &mut Asking, now: Instant) {
         let (peers, round, mut said) = (&asking.peers, self.probes as usize, Vec::new());
-        let is_usable = |peer: &ValidatorId| peers.is_usable(*peer, now);
+        // Also those that the link has lost, or it would stop looking for them.
+        let is_usable = |peer: &ValidatorId| *peer != peers.me && !peers.is_banned(*peer, now);
         if let Some((&index, gap)) = self.gaps.iter().cycle().nth(round % self.gaps.len().max(1))
             && is_stalled
         {
@@ -339,7 +366,7 @@ impl Search {
             let unknown = sought.filter(|peer| !self.holders.contains_key(peer));
             said.extend(unknown.map(|peer| (peer, Message::Seek(self.key))));
         }
-        asking.probes.spend(said.len() as f64, PROBES, now);
+        asking.probes[self.gate()].spent.spend(said.len() as f64, PROBES, now);
         asking.said.extend(said);
         self.next_probe = now + PROBE_RETRY.after(self.probes);
         (self.probes, self.is_at_a_loss) = (self.probes + 1, false);

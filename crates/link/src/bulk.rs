@@ -18,6 +18,8 @@ pub const MAX_BULK_BYTES: usize = 68 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const OUT: usize = 0;
 const IN: usize = 1;
+/// More of one peer's would take the place of others' on the way to the thread that reads them.
+const MESSAGES: Limit = Limit::per_second(1000);
 /// Each costs the receiver a fraction of a millisecond, however short its message is.
 const RESTORATIONS: Limit = Limit::per_second(200);
 
@@ -155,9 +157,11 @@ impl Link {
         if place.count > 1 {
             self.note_moved(IN, place.count);
         }
-        let restorations = &mut self.peers[usize::from(from)].restorations;
+        let [messages, restorations] = &mut self.peers[usize::from(from)].bulks;
         let is_plain = fragments.keys().all(|&index| index < place.count);
-        if is_plain || restorations.admit(1, RESTORATIONS, self.now) {
+        if messages.admit(1, MESSAGES, self.now)
+            && (is_plain || restorations.admit(1, RESTORATIONS, self.now))
+        {
             self.freight.arrived.push_back(Arrival { from, count: place.count, fragments });
         }
     }

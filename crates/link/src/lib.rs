@@ -100,8 +100,8 @@ struct Peer {
     admission: Admission,
     datagrams_sent: u64,
     echoes: Limiter,
-    /// Its messages of blocks' data that needed their spares.
-    restorations: Limiter,
+    /// Its messages of blocks' data, and those of them that needed their spares.
+    bulks: [Limiter; 2],
     /// Our datagrams that went to it through relays, and those that went through it.
     detoured: Limiter,
     carried: Limiter,

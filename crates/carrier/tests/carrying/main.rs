@@ -159,6 +159,12 @@ async fn a_shard_that_withholds_its_data_costs_little_and_delays_only_itself() {
     network.bytes_sent();
     sleep(secs(10)).await;
     let kbit_s = network.bytes_sent().into_iter().max().unwrap() * 8 / 10_000;
+    let hidden = network.block(0, MB);
+    network.give(19, &hidden);
+    network.log(hidden.0, Some(Vec::new()));
+    let sought = longest(network.fetch([1], &hidden, Purpose::Run).await);
+    let for_client = longest(network.fetch([2], &hidden, Purpose::Client).await);
+    assert!(sought < secs(3) && for_client < secs(3), "{sought:?} {for_client:?}");
     network.submit(0, &withheld[50]);
     let late = longest(network.fetch(0..20, &withheld[50], Purpose::Run).await);
     println!("others wait {wait:?}; {kbit_s} kbit/s; {late:?} once it comes");
@@ -208,8 +214,8 @@ async fn a_flood_of_unlogged_bytes_stays_under_the_cap_and_pushes_out_only_itsel
     };
     forge(&network, 0, 1, &keep(block.clone()));
     let mut most = 0;
-    for _ in 0..200 {
-        (0..200).for_each(|_| forge(&network, 3, 1, &keep(network.block(0, 100))));
+    for _ in 0..280 {
+        (0..100).for_each(|_| forge(&network, 3, 1, &keep(network.block(0, 100))));
         sleep(ms(100)).await;
         most = most.max(network.carriers[1].figures().bytes_in_memory as usize);
     }

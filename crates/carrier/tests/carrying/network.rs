@@ -136,7 +136,7 @@ async fn run_loop(mut link: Link, mut dock: Dock, mut cable: Cable, committee: A
             if now >= next_tick {
                 next_tick = now + TICK;
                 link.tick(now, &mut cable);
-                dock.show_lines(&link, committee.seats(), now);
+                dock.show_lines(&link, &committee, now);
             }
             link.pace(now, &mut cable);
             dock.load(&mut link, &mut cable, context);
@@ -195,7 +195,7 @@ impl Network {
             let link = Link::new(committee.clone(), secret, me, me.into(), Instant::now());
             let ((carrier, calls), folder) = (lattice_carrier::channel(), Arc::default());
             let its = disk(me, Arc::<MemoryFolder>::clone(&folder));
-            let (mut porter, dock) = Porter::new(me, (&link, committee.seats()), calls, its);
+            let (mut porter, dock) = Porter::new(me, &link, &committee, calls, its);
             if let Some(tamper) = tamper(me) {
                 porter.tamper_with(tamper);
                 wires.lock().unwrap().ports[usize::from(me)].is_liar = true;

@@ -28,7 +28,7 @@ async fn a_backlog_of_entries_takes_a_small_share_of_the_uplink_and_holds_up_no_
         Arc::new(Committee::new(Genesis::for_test(0, rules, |_| String::new())).unwrap());
     let link = Link::new(committee.clone(), Secret::test_validator(0, 0), 0, 0, Instant::now());
     let (calls, folder) = (lattice_carrier::channel().1, Arc::new(MemoryFolder::default()));
-    let (_, dock) = Porter::new(0, (&link, committee.seats()), calls, folder);
+    let (_, dock) = Porter::new(0, &link, &committee, calls, folder);
     let succession = StoredSuccession::open(committee, Arc::new(MemoryDisk::new())).unwrap();
     let courier = Courier::new(Some(0), succession, [0; 32], Instant::now());
     let mut network = Network::new(0, link, dock, courier, Box::new(Void), None);
