@@ -24,14 +24,14 @@ WARM_S = 15
 SCENARIOS = ["steady", "dispute", "cost"]
 
 
-def cpu_seconds(pid: int) -> Counter[str]:
+def cpu_seconds(pid: int) -> dict[str, float]:
     """Of the run's validators by thread, and under `all` with the threads that have ended."""
 
     def read(folder: Path) -> tuple[str, float]:
         name, _, fields = (folder / "stat").read_text().partition("(")[2].rpartition(")")
         return name, sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
-    seconds: Counter[str] = Counter()
+    seconds: dict[str, float] = defaultdict(float)
     for children in Path(f"/proc/{pid}/task").glob("*/children"):
         for child in children.read_text().split():
             with suppress(OSError):
@@ -59,11 +59,11 @@ def play(lattice: str, text: str, run: Path, options: list[str]) -> dict[str, fl
     time.sleep(WARM_S)
     before, began = cpu_seconds(process.pid), time.monotonic()
     time.sleep(WARM_S)
-    used, span_s = cpu_seconds(process.pid) - before, time.monotonic() - began
+    after, span_s = cpu_seconds(process.pid), time.monotonic() - began
     print(f"{run.name}: the audit exits with {process.wait()}")
     shutil.rmtree(run / "data", ignore_errors=True)
     validators = settings["scenario"]["rules"]["validators"]
-    return {name: round(seconds / span_s / validators, 3) for name, seconds in used.items()}
+    return {it: round((after[it] - before.get(it, 0)) / span_s / validators, 3) for it in after}
 
 
 def print_waits(run: Path) -> None:
