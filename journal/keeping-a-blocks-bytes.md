@@ -43,6 +43,10 @@ would pack a whole backlog of which the ledger takes one. The planner and the do
 
 `Rules` has a layout that released verifiers hash, so the three rules stand beside it: an optional key that wraps the network's id, and an extension in a motion.
 
+The door also caps a shard's bytes that no block in the log names. The first cap was a minute's quota for all blocks alike. A tester (a model that wrote none of the code)
+sent a chain's backlog with its first block last. The children filled the cap and kept it full by their repeats, so their parent got 503 for good. Now a block that the ledger
+would take at once has a higher cap, by more than all uploads under way can add.
+
 ## What is kept
 
 The hard case is a validator that runs a block, loses power, and learns the verdict after its restart, perhaps beyond a snapshot.

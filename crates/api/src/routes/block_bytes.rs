@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     download::{BlockPart, Download},
-    limits::FETCH_TIMEOUT,
+    limits::{FETCH_TIMEOUT, UPLOADED_BYTES},
     parcel::Parcel,
     server::Peer,
     source::Desk,
@@ -31,12 +31,9 @@ pub async fn take(
     client: Peer,
     Parcel { block, unread }: Parcel,
 ) -> Result<(), ErrorBody> {
-    let (shard, folder) = (block.message.shard, api.node.archive().blocks());
+    let shard = block.message.shard;
     let Some(unread) = unread else {
-        // The block may wait at the door for longer than bytes stay that nothing names.
-        if block.message.contents().next().is_some() && are_wanted(api, block) == Ok(true) {
-            block.message.contents().for_each(|content| _ = folder.renew(&(shard, content)));
-        }
+        renew(api, block);
         return Ok(());
     };
     if !confirmed(api, async |_| are_wanted(api, block)).await? {
@@ -53,6 +50,26 @@ pub async fn take(
         })?;
     }
     Ok(())
+}
+
+/// A block may wait at the door for longer than bytes stay that nothing names.
+fn renew(api: &Api, signed: Signed<Manifest>) {
+    let (block, entry) = (signed.message, Entry::Block(signed));
+    let Some(Ok(history)) = block.contents().next().map(|_| api.growing_history()) else { return };
+    let (ledger, folder) = (history.ledger(), api.node.archive().blocks());
+    if ledger.admissibility(&entry).may_count()
+        && folder.loose_bytes(block.shard) <= most_loose_bytes(ledger, true)
+        && authenticate(&history, &entry).is_ok()
+    {
+        block.contents().for_each(|content| _ = folder.renew(&(block.shard, content)));
+    }
+}
+
+/// Of one shard's bytes that no open or accepted block names. A block that `is_next` has more room than all
+/// that wait can take, even at one moment, since they may be waiting for that very block.
+fn most_loose_bytes(ledger: &Ledger, is_next: bool) -> u64 {
+    let burst = ledger.data_rules().burst_bytes();
+    if is_next { 2 * burst + UPLOADED_BYTES.capacity as u64 } else { burst }
 }
 
 /// False if the block's receipt does not depend on them.
@@ -75,7 +92,8 @@ fn are_wanted(api: &Api, signed: Signed<Manifest>) -> Result<bool, ErrorBody> {
     if refusal.is_some() {
         return receipt(block.reference(), refusal).map(|_| false);
     }
-    if api.node.archive().blocks().loose_bytes(shard) > ledger.data_rules().burst_bytes() {
+    let most = most_loose_bytes(ledger, standing == Admissibility::Admissible);
+    if api.node.archive().blocks().loose_bytes(shard) > most {
         return Err(ErrorCode::Busy.because(format!(
             "this node holds a minute of shard {shard}'s quota in bytes of blocks that were rejected or are not in the log; try again later"
         )));

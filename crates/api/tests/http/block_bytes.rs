@@ -6,7 +6,7 @@ use crate::{
 };
 use axum::body::Bytes;
 use lattice_api::{BlockPart, wire::ErrorCode};
-use lattice_protocol::{Content, Decision, Finding, Manifest, Secret, Signed};
+use lattice_protocol::{Content, Decision, Finding, Manifest, Parent, Secret, Signed};
 use std::sync::atomic::Ordering;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -156,6 +156,33 @@ async fn a_refusal_reaches_a_client_that_sends_all_first_and_one_that_waits_to_b
         stream.read_exact(&mut status).await.unwrap();
         assert_eq!(&status, b"HTTP/1.1 403");
     }
+}
+
+#[tokio::test]
+async fn children_that_fill_a_node_leave_room_for_their_parent() {
+    let head = Parent { slot: 0, digest: <_>::default(), result: <_>::default() };
+    let (network, data) = (Network::ready_with(Some(head)).await, bytes(8 << 20, 0));
+    let folder = network.members[0].handle.archive().blocks();
+    // Over a minute's quota, as if children had brought it. The folder takes its caller's word for the root.
+    for nth in 0..32 {
+        let content = Content {
+            root: lattice_protocol::Digest::of(&[&[nth]]),
+            ..Content::of(&data).unwrap()
+        };
+        folder.write(&(0, content), &data).unwrap();
+    }
+    let following = |parent: Parent| {
+        let block = sign(&network, (0, parent.slot + 1), b"data", &[]).message;
+        let block = Manifest { parent: Some(parent), ..block };
+        Secret::test_producer(SEED, 0).sign(network.committee.id(), block)
+    };
+    let send =
+        async |block| network.client(0).submit_block_with(&block, Some("data".into()), None).await;
+    let (parent, child) = (following(head), following(following(head).message.as_parent()));
+    assert_eq!(send(child).await.unwrap_err().code(), Some(ErrorCode::Busy));
+    send(parent).await.unwrap();
+    network.order(parent.message.reference()).await;
+    send(child).await.unwrap();
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "f4ebfc7226f77ae9ba078a4ff8570e08875b3e4e463e466f5a8baebe348c3384"),
+        (6, "4bbc4471de7ab714058f85e995ca6983de5877b1d55d6848a8c0e533bc85a50e"),
         "once a version is released, another digest needs another version"
     );
 }
