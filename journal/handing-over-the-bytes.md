@@ -48,6 +48,11 @@ wait for a disk or be stopped. So a try that sleeps for the limit is now repeate
 compiler therefore parks its blocks, where it used to have them rejected. Treating the second such try as final, like a second crash, would have kept that, but
 a stall of 20 s would again have given wrong verdicts.
 
+**Equal code is prepared once.** The same tester gave 20 shards one runtime and restarted the nodes on a new program. Each shard's was compiled anew, and the last block
+waited 65 s. `prepare` is told nothing but the code, so a success now serves every shard that wants equal code, and no second try begins beside one in the foreground.
+Failures are still not shared, since a limit depends on the need. Distinct codes remain as K80. Preparing them as the node starts would gain little, since the 65 s are all CPU and
+a switch takes no pause. The real remedy is for the staged program to prepare them before the switch, which we have not built.
+
 ## Scenarios
 
 `traffic.bytes` gives every block a size, and the event `withhold-data` sends blocks without their bytes. `data_for` keeps its meaning, which is that only some

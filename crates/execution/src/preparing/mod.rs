@@ -20,7 +20,7 @@ use lattice_protocol::{Content, Manifest};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Shards share nothing, so that none can spoil or push out another's code.
+/// Shards share only successes, so that none can spoil or push out another's code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Key {
     pub shard: u16,

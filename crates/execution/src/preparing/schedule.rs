@@ -99,9 +99,11 @@ impl Schedule {
 
     fn has_room_for(&self, new: &Try) -> bool {
         let beside = self.tries.iter().filter(|it| it.is_background == new.is_background).count();
-        // A dispute does not wait for a try that may get no core.
+        // Neither a dispute nor another shard with equal code waits for a try that may get no core.
         let is_in_the_way = |old: &Try| {
-            old.key.shard == new.key.shard && !(old.is_background && new.need == Need::Dispute)
+            let is_own = old.key.shard == new.key.shard;
+            (is_own && !(old.is_background && new.need == Need::Dispute))
+                || (old.key.code == new.key.code && !old.is_background)
         };
         !self.tries.iter().any(is_in_the_way)
             && match new.need {
@@ -150,7 +152,8 @@ mod tests {
     const SECOND_US: u64 = 1_000_000;
 
     fn want(shard: u16, code: u8, need: Need) -> Want {
-        Want { key: Key { shard, code: Content::of(&[code]).unwrap() }, need, ratio: 1.0 }
+        let code = Content::of(&[shard as u8, code]).unwrap();
+        Want { key: Key { shard, code }, need, ratio: 1.0 }
     }
 
     fn schedule(places: usize) -> Schedule {
@@ -200,6 +203,35 @@ mod tests {
         assert_eq!(shards(&schedule.begin(vec![want(0, 1, Need::Duty)], 1)), [(0, true)]);
         assert_eq!(shards(&schedule.begin(vec![want(0, 1, Need::Dispute)], 2)), [(0, false)]);
         assert_eq!(schedule.begin(vec![want(0, 1, Need::Dispute)], 3), []);
+    }
+
+    #[test]
+    fn equal_code_waits_for_another_shards_try_unless_that_is_in_the_background() {
+        let first = want(0, 1, Need::Duty);
+        let twin = Want { key: Key { shard: 1, ..first.key }, ..first };
+        assert_eq!(shards(&schedule(2).begin(vec![first, twin], 0)), [(0, false)]);
+        let mut schedule = schedule(2);
+        try_one(&mut schedule, want(0, 0, Need::Duty), None, 0);
+        assert_eq!(shards(&schedule.begin(vec![first], 1)), [(0, true)]);
+        assert_eq!(shards(&schedule.begin(vec![twin], 2)), [(1, false)]);
+    }
+
+    /// A new program discards all prepared code. Each of twenty shards then has its own, of 3.5 s.
+    #[test]
+    #[should_panic(expected = "a block is late")]
+    fn known_issue_k80_a_new_release_prepares_all_shards_code_within_the_minute() {
+        let mut wants = Vec::from_iter((0..20).map(|shard| want(shard, 0, Need::Duty)));
+        let (mut schedule, mut now_us, cost_us) = (schedule(1), 0, 3_500_000);
+        while !wants.is_empty() {
+            let begun = schedule.begin(wants.clone(), now_us);
+            now_us += cost_us;
+            for ended in begun {
+                schedule.note_end(ended, None, cost_us, now_us);
+                wants.retain(|want| want.key != ended.key);
+            }
+        }
+        assert!(now_us <= 20 * cost_us, "it has grown worse");
+        assert!(now_us <= 60 * SECOND_US, "a block is late");
     }
 
     #[test]

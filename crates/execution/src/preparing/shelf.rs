@@ -43,6 +43,14 @@ impl Shelf {
         Some(&mut entry.item)
     }
 
+    /// What any shard has ready of this very code.
+    pub fn twin(&self, key: &Key) -> Option<Prepared> {
+        self.entries.iter().find_map(|(other, entry)| match &entry.item {
+            Item::Ready(prepared) if other.code == key.code => Some(prepared.clone()),
+            _ => None,
+        })
+    }
+
     /// Gives what has had to go. That is always the least recently used code of a shard with too many, or
     /// of the one with the most bytes, so a shard that floods pushes out only its own.
     pub fn put(&mut self, key: Key, item: Item, bytes: u64) -> Vec<Key> {

@@ -67,6 +67,7 @@ impl Workshop {
         // The larder asks the workshop under its own lock.
         let has_code = |want: &Want| larder.has(want.key.shard, &want.key.code);
         let here = BTreeSet::from_iter(wants.iter().filter(|it| has_code(it)).map(|it| it.key));
+        here.iter().for_each(|&key| self.adopt_twin(key));
         let (now_us, mut state) = (self.now_us(), self.state());
         let State { schedule, shelf, .. } = &mut *state;
         let (mut stored, mut unknown) = (Vec::new(), Vec::new());
@@ -99,6 +100,21 @@ impl Workshop {
             }
         }
         standings
+    }
+
+    /// `prepare` is told only the code, so one shard's success is every shard's. The code's bytes must have come
+    /// all the same, since whoever runs a shard's blocks keeps those for the others.
+    fn adopt_twin(&self, key: Key) {
+        let mut state = self.state();
+        let Some(prepared) = state.shelf.twin(&key).filter(|_| !state.shelf.has(&key)) else {
+            return;
+        };
+        let gone = state.shelf.put(key, Item::Ready(prepared.clone()), length_of(&prepared));
+        drop(state);
+        _ = self.spawn(move |this| {
+            this.delete(&gone);
+            this.store(&key, &prepared);
+        });
     }
 
     /// A validator runs few of a shard's blocks. If each began only at its own first, every block for long
@@ -152,11 +168,14 @@ impl Workshop {
             Err(error) => (Err(Failure::Missing(error.to_string())), Duration::ZERO),
         };
         self.note_end(begun, outcome.clone(), cost.as_micros() as u64);
-        if let (Ok(prepared), Some(folder)) = (outcome, &self.0.folder) {
-            _ = folder.write(&begun.key, &prepared).inspect_err(warn_of_the_folder);
-            if !self.state().shelf.has(&begun.key) {
-                folder.delete(&begun.key);
-            }
+        outcome.iter().for_each(|prepared| self.store(&begun.key, prepared));
+    }
+
+    fn store(&self, key: &Key, prepared: &Prepared) {
+        let Some(folder) = &self.0.folder else { return };
+        _ = folder.write(key, prepared).inspect_err(warn_of_the_folder);
+        if !self.state().shelf.has(key) {
+            folder.delete(key);
         }
     }
 
@@ -166,7 +185,7 @@ impl Workshop {
         state.figures.prepare_us += cost_us;
         match outcome {
             Ok(prepared) => {
-                let bytes = prepared.as_ref().map_or(0, |it| it.len() as u64);
+                let bytes = length_of(&prepared);
                 let (is_valid, cpu_ms) = (prepared.is_some(), cost_us / 1000);
                 state.figures.prepared += 1;
                 let gone = state.shelf.put(ended.key, Item::Ready(prepared), bytes);
@@ -197,6 +216,10 @@ impl Workshop {
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().expect("nothing panics under this lock")
     }
+}
+
+fn length_of(prepared: &Prepared) -> u64 {
+    prepared.as_ref().map_or(0, |it| it.len() as u64)
 }
 
 fn warn_of_the_folder(error: &io::Error) {

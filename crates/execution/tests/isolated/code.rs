@@ -216,6 +216,20 @@ pub fn prepared_code_serves_later_blocks_and_starts_but_no_other_release_or_shar
     assert_eq!(validator.next(&[first], 20), Output::Pass(first.reference, PassCause::NoData));
 }
 
+pub fn equal_code_is_prepared_once_for_all_shards_and_kept_for_each() {
+    let mut validator = Validator::new();
+    let duties = Vec::from_iter((0..20).map(|shard| validator.duty(shard, 0, "500ms")));
+    let began = Instant::now();
+    for _ in &duties {
+        let answer = validator.next(&duties, 0);
+        assert!(duties.iter().any(|&duty| is_valid(answer, duty)), "{answer:?}");
+    }
+    assert!(began.elapsed() < Duration::from_millis(19 * 500));
+    validator.stored(20);
+    let mut validator = Validator::at(validator.home, "1.0");
+    validator.assert_valid(duties[19]);
+}
+
 pub fn a_damaged_file_is_prepared_again_and_only_four_codes_of_a_shard_stay() {
     let mut validator = Validator::new();
     validator.assert_valid(validator.duty(0, 0, "code"));
