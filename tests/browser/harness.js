@@ -91,10 +91,13 @@ export async function assertShowsWhoFell(plot, verdict) {
   const ringed = titles.map((title) => Number(/\d+/.exec(title))).sort((a, b) => a - b);
   assert.deepEqual(ringed, verdict.slashed);
 
-  /** @param {string} selector */
+  /**
+   * In hundredths of a pixel. A mark that is drawn on a bound differs from it by the browser's rounding.
+   * @param {string} selector
+   */
   const centres = (selector) =>
     plot.locator(selector).evaluateAll((marks) =>
-      marks.map((mark) => mark.getBoundingClientRect()).map((box) => box.x + box.width / 2),
+      marks.map((mark) => mark.getBoundingClientRect()).map((box) => Math.round(100 * (box.x + box.width / 2))),
     );
   const [least = NaN, most = Infinity] = await centres(".bound line");
   const quantiles = await centres(".quantile line");
