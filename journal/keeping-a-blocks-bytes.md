@@ -65,6 +65,23 @@ after the names are synced. So there is one path for a running node and a restar
 Lanes run a block before its height is final, so the folder could delete a file that a lane has just read. Letting each read put off the deletion would let a peer keep
 every file for good by asking for it. So a file goes in two steps: it first counts as gone, and is deleted a minute of log time later unless a block has named it by then.
 
+## Through each interface
+
+Four nodes and a follower ran on one busy machine, in a development build, so the figures only show gaps. Each is the range of four runs, in seconds from the start of the
+command to the verdict. Getting 8 MiB back took under 0.1 s everywhere.
+
+| Interface | 1 kB, node | 1 kB, follower | 8 MiB, node | 8 MiB, follower |
+|---|---|---|---|---|
+| `curl` | 0.43 to 0.48 | 0.46 to 0.49 | 0.63 to 2.16 | 0.39 to 0.66 |
+| `lattice submit` | 0.47 to 0.50 | 0.72 to 0.73 | 0.67 to 1.28 | 0.92 to 1.20 |
+| The Python client | 0.52 to 0.70 | 0.99 to 1.24 | 0.80 to 1.10 | 0.73 to 1.49 |
+
+Through a follower both clients slept after its 202, though the verdict was a moment away. They now ask for it at once. In a later run `submit` took 0.42 to 0.49 s there, against `curl`'s 0.37
+to 0.51. The Python client took 1.05 to 1.51 s, but 0.70 to 1.63 s at a node, so the load hid any gain.
+
+All four nodes were then killed amid 30 blocks of 2 MB, of which 6 had been accepted, and again after the last. All 30 were accepted, and every node and the follower served each. `strace` showed the
+file's sync, its renaming and the folder's sync before the receipt. Power cuts are tested only on the simulated disk.
+
 ## What is left
 
 - Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
