@@ -36,9 +36,13 @@ fn one_honest_holder_feeds_disputes_beside_a_third_that_lies_about_the_bytes() {
     for &liar in &gang {
         plan.hosts[usize::from(liar)].lies = Some(Lies { tricks: Vec::new(), gang: gang.clone() });
     }
+    let without_bytes = run(&plan).unwrap().longest_wait_ms;
     plan.cargo = Some(Cargo { only_holder: Some(0), ..LONG });
     let summary = recovers(&plan);
-    assert!(summary.disputes > 0 && summary.longest_wait_ms < 20_000, "{summary:?}");
+    assert!(
+        summary.disputes > 0 && summary.longest_wait_ms < without_bytes + 10_000,
+        "{without_bytes} ms, {summary:?}"
+    );
 }
 
 #[test]
@@ -47,7 +51,9 @@ fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
     let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
     let summary = recovers(&Plan { traffic, cargo, ..plan(7, 20_000, Vec::new()) });
     // Of the last blocks two are bad, and a bare quorum cannot outvote the objector to a third.
-    assert!(summary.rejections == 3 && summary.longest_wait_ms < 20_000, "{summary:?}");
+    assert!(summary.rejections == 3, "{summary:?}");
+    // The last bytes come at most 45 s after the healing.
+    assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
 }
 
 #[test]
