@@ -9,7 +9,7 @@ In a trial of 0.6.0, `run` said that all promises held for a program whose data 
 ## The decision
 
 `run --blocks FILE` takes unsigned blocks with the labels `good`, `invalid` and `slow`. They go into the scenario's record, so each validator and a later `audit` work out the same plan. A
-validator gets real confined workers, the data source and a workshop, through one trait object. The liars already wrapped a lane and never an executor, so they needed no change.
+validator gets real confined workers, a workshop, through one trait object. The liars already wrapped a lane and never an executor, so they needed no change.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
@@ -24,7 +24,15 @@ A lane now asks its meter for its worker's figures and for how long to rest. Tha
 
 The wasmtime example's scenario ran once with 20 validators, on a host whose cores were all busy with other work. It has one linked shard at 200 ms, crashes, a cut and a pause.
 All 300 blocks got verdicts and every promise held. The invalid 50th block was rejected in 0.9 s, and its three backers were slashed. A client proved a head after the upgrade from the
-genesis file. Twenty compilers at once made the median wait 24.9 s and the longest 45.0 s, which says more about that host than about Lattice. In CI, which keeps cores for it, the median was 0.5 s and the p99 9.4 s, with one `overloaded` alarm. The scenario's false objector objected in neither run, and we have not found why. **It has not been run with its own 40 validators.**
+genesis file. Twenty compilers at once made the median wait 24.9 s and the longest 45.0 s, which says more about that host than about Lattice. In CI, which keeps cores for it, the median was 0.5 s and the p99 9.4 s, with one `overloaded` alarm.
+
+With its own 40 validators, and with Lattice carrying the data and code, it ran once on a host that other work kept 99.8% busy. All 300 blocks got the right verdicts, all four liars were
+slashed, every promise held, and a client proved the head of slot 201. Forty compilers at once made the median wait 54.2 s and the longest 70.5 s, of which 59.5 s counted against the minute.
+Without the upgrade and the invalid block, on a host that was 94% busy, the median was 0.6 s and the p99 8.6 s.
+
+**The false objector** objected in neither of the first two runs. We suspected that 15 ms blocks are accepted before an objection lands, but it objected in six of seven further runs, also on such blocks. In the
+seventh it had been drawn to back the invalid block, and was on the bench, from which no one opens a dispute. That happens in about one run in five among 20, so it may not explain both of the first
+two, whose records are gone. The objection now comes before that block, and CI asserts its slash.
 
 ## What is left
 

@@ -135,18 +135,18 @@ fn p5_catches_lanes_that_park_a_block_whose_data_they_have() {
     assert!(breach.starts_with("shard 1") && breach.contains("not final"), "{breach}");
 }
 
-/// Its blocks have a megabyte, and go without it until 100 s.
+/// Its blocks have a megabyte, and go without it until 70 s. A run ends a minute after its last block.
 fn withholding(group: &str) -> Plan {
     let text = format!(
         "duration = '20s'\nnetwork = {{ validators = 40, shards = 2 }}\ntraffic.bytes = 1000000\n\
-         groups.one.count = 1\n[[event]]\nkind = 'withhold-data'\nat = '0s'\nuntil = '100s'\n{group}"
+         groups.one.count = 1\n[[event]]\nkind = 'withhold-data'\nat = '0s'\nuntil = '70s'\n{group}"
     );
     Plan::new(Scenario::parse(&text).unwrap())
 }
 
 #[test]
 fn withheld_bytes_excuse_a_block_only_until_some_validator_has_them() {
-    for (group, served_s) in [("", 100.0), ("group = 'one'", 0.0)] {
+    for (group, served_s) in [("", 70.0), ("group = 'one'", 0.0)] {
         let mut records = simulate(withholding(group), Timing::default());
         assert_eq!(Audit::of(&records).broken(), []);
         assert!((served_s..served_s + 10.0).contains(&records.blocks[0].final_s.unwrap()));
