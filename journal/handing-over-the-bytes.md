@@ -17,7 +17,7 @@ the lanes is to say which bytes they want, to wait visibly, and to get them into
 ## The decision
 
 A node gives its lanes a `Supply`, whose one method returns a future of the bytes. A validator's `Larder` has one such future for each
-content that its duties need, and drops it with the duty. The rule for which duties are worth a fetch is the old one. A lane treats a block without its data as it already treated one without prepared
+content that its duties need, and drops it with the duty. A lane treats a block without its data as it already treated one without prepared
 code: it runs others, and says `no-data` by the same timer. The worker gets the bytes as a sealed memory file beside the request.
 
 | Question | Chosen | Not chosen, and why |
@@ -29,6 +29,10 @@ code: it runs others, and says `no-data` by the same timer. The worker gets the 
 | Memory | 256 MiB for bytes that have come, the most urgent first | Counting bytes as they are asked for is simpler. But then 32 withheld blocks of 8 MiB take all the room, for the price of their signatures |
 | Code | Through the same supply, and `find_code` is deleted | Keeping both would have left each chain a transport for its code alone. `find_code` was never released |
 | The error for an old source | An empty trait `DataSource`, whose private supertrait has a `diagnostic::on_unimplemented` message | Without the name, the compiler says only that an import is unresolved. A deprecation is a warning, and is lost among the errors |
+
+**The old rule for spare duties made a network collapse.** We first kept it: an idle lane that is invited to a stalled block fetches it once anyone has run it. With a chain's
+own store that had never been measured at size. Among 150 processes at 20 blocks of 1 MB a second, any slowness made every idle lane fetch, which made it slower: about 90 fetches a block in place of 35, 114 Mbit/s in
+place of 42, and waits of 8 to 25 s. Now only a front of the block's order fetches for a spare duty. It grows with the block's age, and a validator that already awaits four blocks stays out.
 
 **Foresight needed a limit.** Every validator prepares new code as soon as any open block names it. While the chain brought the code, that cost a process. Now it
 makes all validators fetch up to 8 MiB, where a block's data goes to one in 25. So a shard gets foresight for four codes in ten minutes, and after that
