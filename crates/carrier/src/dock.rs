@@ -1,7 +1,11 @@
 //! The carrier's end in the node's loop, which only moves datagrams.
 
-use crate::{Key, peers::Lines, timers::LINES_SHOWN_EVERY};
-use lattice_link::{Arrival, Bulk, Link, Socket};
+use crate::{
+    Key,
+    peers::Lines,
+    timers::{GUESTS_ROUND, LINES_SHOWN_EVERY},
+};
+use lattice_link::{Arrival, Bulk, Link, Slip, Slips, Socket};
 use lattice_protocol::{Committee, ValidatorId};
 use std::{
     collections::BTreeSet,
@@ -12,6 +16,10 @@ use tokio::{
     sync::{mpsc, watch},
     time::Instant,
 };
+
+/// Numbers from here on are for *guests*, whom the node reaches outside the link. So a leaver serves
+/// what it keeps.
+pub const FIRST_GUEST: ValidatorId = 1 << 15;
 
 /// The open blocks of one state of the log. The porter reads it on its own thread.
 pub trait Log: Send + Sync {
@@ -31,16 +39,37 @@ pub struct Dock {
     pub(crate) lines: watch::Sender<Lines>,
     pub(crate) log: watch::Sender<Option<Arc<dyn Log>>>,
     pub(crate) lines_shown: Option<Instant>,
+    pub(crate) slips: Slips,
+    pub(crate) began: Instant,
 }
 
 impl Dock {
     /// Gives the link what it has room for. While it has none, its own timer brings the next call.
-    pub fn load(&mut self, link: &mut Link, socket: &mut dyn Socket, context: &mut Context) {
+    /// Returns what is for guests.
+    pub fn load(
+        &mut self,
+        link: &mut Link,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) -> Vec<(ValidatorId, Vec<Slip>)> {
+        let mut for_guests = Vec::new();
         while let Poll::Ready(Some((to, bulk))) = match self.short.poll_recv(context) {
             Poll::Pending if link.has_room_for_bulk() => self.long.poll_recv(context),
             short => short,
         } {
-            link.send_bulk(to, bulk, socket);
+            if to < FIRST_GUEST {
+                link.send_bulk(to, bulk, socket);
+            } else {
+                let round = self.began.elapsed().as_secs() / GUESTS_ROUND.as_secs();
+                for_guests.push((to, bulk.slips(round)));
+            }
+        }
+        for_guests
+    }
+
+    pub fn take_slip(&mut self, guest: ValidatorId, slip: Slip, now: Instant) {
+        if let Some(arrival) = self.slips.add(guest, slip, now) {
+            _ = self.arrivals.try_send(arrival);
         }
     }
 
@@ -51,11 +80,17 @@ impl Dock {
         }
     }
 
-    /// Call it on every tick.
-    pub fn show_lines(&mut self, link: &Link, committee: &Committee, now: Instant) {
+    /// Call it on every tick. The `leavers` are the guests that may be asked.
+    pub fn show_lines(
+        &mut self,
+        link: &Link,
+        committee: &Committee,
+        leavers: impl FnOnce() -> Vec<ValidatorId>,
+        now: Instant,
+    ) {
         if self.lines_shown.is_none_or(|at| now >= at + LINES_SHOWN_EVERY) {
             self.lines_shown = Some(now);
-            self.lines.send_replace(Lines::of(link, committee));
+            self.lines.send_replace(Lines::of(link, committee, leavers()));
         }
     }
 

@@ -22,7 +22,7 @@ mod search;
 mod stock;
 mod timers;
 
-pub use dock::{Dock, Log};
+pub use dock::{Dock, FIRST_GUEST, Log};
 pub use folder::{Folder, Later, MemoryFolder};
 pub use handle::{Calls, Carrier, Fetch, Figures, Purpose, channel};
 pub use message::{Message, Reason, Tamper};

@@ -2,7 +2,7 @@
 
 use crate::{
     PART_BYTES,
-    timers::{PATIENCE, STRUCK_FOR},
+    timers::{GUESTS_ROUND_TRIP, PATIENCE, STRUCK_FOR},
 };
 use lattice_link::{Limit, Limiter, Link, timers::SHUNNED_FOR};
 use lattice_protocol::{Committee, Seats, ValidatorId};
@@ -26,15 +26,23 @@ pub struct Lines {
     pub rate: f64,
     /// By seat. `None` for those that answer neither directly nor through others.
     pub round_trips: Vec<Option<Duration>>,
+    /// Sorted. They may hold what no seated validator does.
+    pub leavers: Vec<ValidatorId>,
 }
 
 impl Lines {
-    pub fn of(link: &Link, committee: &Committee) -> Self {
+    pub fn of(link: &Link, committee: &Committee, leavers: Vec<ValidatorId>) -> Self {
         let seats = committee.seats();
         let round_trip =
             |peer| (seats.contains(peer) && !link.is_lost(peer)).then(|| link.round_trip(peer));
         let round_trips = (0..seats.id_space() as ValidatorId).map(round_trip).collect();
-        Self { era: committee.era(), seats: seats.clone(), rate: link.uplink_rate(), round_trips }
+        Self {
+            era: committee.era(),
+            seats: seats.clone(),
+            rate: link.uplink_rate(),
+            round_trips,
+            leavers,
+        }
     }
 
     pub fn time_of_parts(&self, parts: usize) -> Duration {
@@ -78,7 +86,8 @@ impl Peers {
     }
 
     pub fn round_trip(&self, peer: ValidatorId) -> Option<Duration> {
-        *self.lines.round_trips.get(usize::from(peer))?
+        let of_leaver = || self.lines.leavers.binary_search(&peer).ok().map(|_| GUESTS_ROUND_TRIP);
+        self.lines.round_trips.get(usize::from(peer)).map_or_else(of_leaver, |known| *known)
     }
 
     pub fn is_usable(&self, peer: ValidatorId, now: Instant) -> bool {

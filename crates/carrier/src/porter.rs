@@ -62,7 +62,7 @@ impl Porter {
         calls: Calls,
         folder: Arc<dyn Folder>,
     ) -> (Self, Dock) {
-        let lines = Lines::of(link, committee);
+        let lines = Lines::of(link, committee, Vec::new());
         let depot = Depot::new(me, lines.clone(), folder.clone(), Instant::now());
         let (arrivals, lines, log) =
             (mpsc::channel(WAITING_ARRIVALS), watch::channel(lines), watch::channel(None));
@@ -89,6 +89,8 @@ impl Porter {
             lines: lines.0,
             log: log.0,
             lines_shown: None,
+            slips: <_>::default(),
+            began: Instant::now(),
         };
         (porter, dock)
     }

@@ -341,7 +341,7 @@ impl Search {
         (for_all_gaps / self.gaps.len()).clamp(least, MOST_ASKED_AT_ONCE)
     }
 
-    /// Asks the next few validators whether they have the whole. If nothing comes any more, it also asks
+    /// Asks the next few validators and leavers whether they have the whole. If nothing comes any more, it also asks
     /// for one part, which shows as well as all whether the data can be had.
     fn probe(&mut self, is_stalled: bool, asking: &mut Asking, now: Instant) {
         let (peers, round, mut said) = (&asking.peers, self.probes as usize, Vec::new());
@@ -362,7 +362,14 @@ impl Search {
             let (seats, first) =
                 (&peers.lines.seats, self.salt as u32 as usize + round * SOUGHT_AT_ONCE);
             let ranks = (first..).take(SOUGHT_AT_ONCE.min(seats.count()));
-            let sought = ranks.map(|rank| seats.at_rank(rank % seats.count())).filter(is_usable);
+            let leavers = &peers.lines.leavers;
+            let leavers = (first..)
+                .take(SOUGHT_AT_ONCE.min(leavers.len()))
+                .map(|nth| leavers[nth % leavers.len()]);
+            let sought = ranks
+                .map(|rank| seats.at_rank(rank % seats.count()))
+                .chain(leavers)
+                .filter(is_usable);
             let unknown = sought.filter(|peer| !self.holders.contains_key(peer));
             said.extend(unknown.map(|peer| (peer, Message::Seek(self.key))));
         }

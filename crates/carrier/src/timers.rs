@@ -33,6 +33,10 @@ pub const HELD_BACK_FOR: Duration = ms(4);
 pub const STRUCK_FOR: Duration = secs(20);
 /// The link's round trips and its rate change slowly.
 pub const LINES_SHOWN_EVERY: Duration = ms(450);
+/// Nothing measures it, so it is taken to be the envelope's longest.
+pub const GUESTS_ROUND_TRIP: Duration = ms(300);
+/// Within this time the copies of a message to a guest fill each other's gaps, and it arrives only once.
+pub const GUESTS_ROUND: Duration = secs(8);
 
 // Serving.
 

@@ -3,6 +3,10 @@
 //! It has its own queue, allowance and memory at both ends, so it displaces nothing of the log's. And it
 //! comes with spare fragments: a block has about 900 datagrams, and the repair of one takes a round trip.
 
+mod slips;
+
+pub use slips::{Slip, Slips};
+
 use crate::{
     Limit, Limiter, Link, PAYLOAD_BYTES, Priority, Purpose, Socket,
     frame::{Body, Place, payload_bytes},
@@ -13,6 +17,7 @@ use crate::{
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
 use std::collections::{BTreeMap, VecDeque};
+use tokio::time::Instant;
 
 pub const MAX_BULK_BYTES: usize = 68 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -71,6 +76,13 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    fn admitted(self, [messages, restorations]: &mut [Limiter; 2], now: Instant) -> Option<Self> {
+        let is_plain = self.fragments.keys().all(|&index| index < self.count);
+        let is_admitted = messages.admit(1, MESSAGES, now)
+            && (is_plain || restorations.admit(1, RESTORATIONS, now));
+        is_admitted.then_some(self)
+    }
+
     /// `None` if no [`Bulk`] has such fragments.
     pub fn join(self) -> Option<Bytes> {
         let Self { count, mut fragments, .. } = self;
@@ -157,12 +169,9 @@ impl Link {
         if place.count > 1 {
             self.note_moved(IN, place.count);
         }
-        let [messages, restorations] = &mut self.peers[usize::from(from)].bulks;
-        let is_plain = fragments.keys().all(|&index| index < place.count);
-        if messages.admit(1, MESSAGES, self.now)
-            && (is_plain || restorations.admit(1, RESTORATIONS, self.now))
-        {
-            self.freight.arrived.push_back(Arrival { from, count: place.count, fragments });
-        }
+        let arrival = Arrival { from, count: place.count, fragments };
+        self.freight
+            .arrived
+            .extend(arrival.admitted(&mut self.peers[usize::from(from)].bulks, self.now));
     }
 }

@@ -34,6 +34,8 @@ pub enum Word {
     Confirmation(Signed<Confirmation>),
     Fetch(Fetch),
     Fetched(Fetched),
+    /// Between the carriers of a leaver and of a validator.
+    Slip(lattice_link::Slip),
 }
 
 /// How far a leaver's history reaches.
@@ -157,8 +159,12 @@ impl Leavers {
 
     /// Those that may still be running.
     pub fn present(&mut self, now: Instant) -> impl Iterator<Item = Peer> {
+        self.senders(now).map(|sender| sender.peer)
+    }
+
+    pub fn senders(&mut self, now: Instant) -> impl Iterator<Item = Sender> {
         self.by_key.retain(|_, (_, heard)| now - *heard < OFFER_KEPT_FOR);
-        self.by_key.values().map(|(sender, _)| sender.peer)
+        self.by_key.values().map(|&(sender, _)| sender)
     }
 
     pub fn sender(&self, peer: Peer) -> Option<Sender> {

@@ -136,7 +136,7 @@ async fn run_loop(mut link: Link, mut dock: Dock, mut cable: Cable, committee: A
             if now >= next_tick {
                 next_tick = now + TICK;
                 link.tick(now, &mut cable);
-                dock.show_lines(&link, &committee, now);
+                dock.show_lines(&link, &committee, Vec::new, now);
             }
             link.pace(now, &mut cable);
             dock.load(&mut link, &mut cable, context);

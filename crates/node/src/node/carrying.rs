@@ -67,7 +67,8 @@ impl Node {
     pub(super) fn tend_carrier(&mut self, now: Instant) -> Result<(), NodeError> {
         self.carrying.sweeper.tend(&self.clients.handle);
         let network = &mut self.network;
-        network.dock.show_lines(&network.link, &self.seat.committee, now);
+        let leavers = || network.guests.set_leavers(self.leavers.senders(now));
+        network.dock.show_lines(&network.link, &self.seat.committee, leavers, now);
         match network.dock.has_lost_its_porter() {
             true => Err(NodeError::TaskDied("carrier")),
             false => Ok(()),

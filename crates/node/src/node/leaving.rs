@@ -50,6 +50,15 @@ impl Node {
                 self.on_fetched(from.peer, fetched, now)?;
             }
             Word::Fetched(_) => {}
+            Word::Slip(slip) if is_dormant && from.peer.seat().is_some() => {
+                let guest = self.network.guests.admit(from);
+                self.network.dock.take_slip(guest, slip, now);
+            }
+            Word::Slip(slip) => {
+                if let Some(guest) = self.network.guests.number_of(from.peer) {
+                    self.network.dock.take_slip(guest, slip, now);
+                }
+            }
         }
         Ok(())
     }

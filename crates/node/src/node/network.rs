@@ -3,6 +3,7 @@
 use crate::{
     Message, Tap,
     courier::{Courier, Sender},
+    guests::Guests,
     leavers::Word,
     reception::{MOST_CANDIDATES_NOTES, MOST_NOTES, Note},
 };
@@ -49,6 +50,7 @@ pub struct Network {
     me: ValidatorId,
     pub link: Link,
     pub dock: Dock,
+    pub guests: Guests,
     pub courier: Courier,
     socket: Box<dyn Socket>,
     /// Rings when the link has more to send.
@@ -82,6 +84,7 @@ impl Network {
             me,
             link,
             dock,
+            guests: Guests::default(),
             courier,
             socket,
             next_release: Box::pin(sleep_until(Instant::now())),
@@ -200,7 +203,11 @@ impl Network {
     fn poll_pace(&mut self, context: &mut Context<'_>) {
         loop {
             self.pace();
-            self.dock.load(&mut self.link, self.socket.as_mut(), context);
+            for (guest, slips) in self.dock.load(&mut self.link, self.socket.as_mut(), context) {
+                if let Some(to) = self.guests.sender(guest) {
+                    slips.into_iter().for_each(|slip| self.tell(to, Word::Slip(slip)));
+                }
+            }
             let Some(due) = self.link.next_release() else { return };
             self.next_release.as_mut().reset(due);
             if self.next_release.as_mut().poll(context).is_pending() {
