@@ -82,10 +82,20 @@ to 0.51. The Python client took 1.05 to 1.51 s, but 0.70 to 1.63 s at a node, so
 All four nodes were then killed amid 30 blocks of 2 MB, of which 6 had been accepted, and again after the last. All 30 were accepted, and every node and the follower served each. `strace` showed the
 file's sync, its renaming and the folder's sync before the receipt. Power cuts are tested only on the simulated disk.
 
+## What else the tester found
+
+| Find | Cause | Change |
+|---|---|---|
+| After an election of four newcomers, no node served a block of 75 s before | Leavers could not reach validators' carriers, and were told that they could delete their folders. We had taken that for a limit to document | Validators fetch from leavers, and a leaver with any file is not released before `data_kept` has passed on its own clock |
+| After a change of producer, a parked block's bytes were dropped in silence | The door wanted the present key | The key under which it was logged counts too |
+| Uploads without bodies from 60 addresses kept another shard out for over a minute | Room was taken for the stated length, and a shard's cap was for each address | Room is taken as bytes come, shards share it as addresses do, and a quick start earns no long pause |
+| A second upload left a damaged file in place | It was held, as far as anyone knew | It is read first |
+| A disk that refused bytes gave no warning | The warning's reserve knew nothing of the folder's | It is the larger of the two |
+
 ## What is left
 
 - Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
   Now each shard leaves free a third of what it holds, as a switch shares its buffers. Many large shards together can still leave little.
 - Nothing checks that a validator still holds what it must, and a damaged file is not fetched again unless a block needs it. A block that only liars ran has no honest holder, but such a block's verdict is wrong anyway.
-- Newcomers are not handed what leavers keep. After an election that replaces all who ran a block, only the leavers' own APIs serve it.
+- Newcomers are not handed what leavers keep, so a block that only leavers ran depends on their running on as they are told.
 - A validator that reads a block late, after its verdict, keeps its bytes for only two minutes.

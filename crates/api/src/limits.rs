@@ -12,7 +12,7 @@ pub const TESTIMONY_BYTES: usize = 256 << 10;
 /// For a request's head, counted from the previous answer, so it closes idle connections too.
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub const BODY_TIMEOUT: Duration = Duration::from_secs(5);
-/// A block's bytes get [`BODY_TIMEOUT`], and must then keep up with this.
+/// A block's bytes may fall behind this pace by [`BODY_TIMEOUT`].
 pub const LEAST_BYTES_PER_SECOND: u32 = 128 << 10;
 /// For how long a refused block's bytes are taken and thrown away, so that its client gets to the answer.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);

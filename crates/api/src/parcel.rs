@@ -157,12 +157,16 @@ impl Unread {
 
     /// Call it only for a block that is rightly signed.
     pub async fn receive(mut self, desk: &Desk, client: Peer) -> Result<Load, ErrorBody> {
-        let lease = desk.shares.transfers.upload(client, self.shard, self.length())?;
+        let (sender, shares) = ((client, self.shard), desk.shares.clone());
+        let mut room = shares.transfers.upload(sender, self.length())?;
         self.body.1 = false;
         // On the HTTP thread, where each chunk costs no change of threads.
-        let read = tokio::spawn(async move { (self.read().await, self, lease) });
-        let (bytes, Self { with, parts, .. }, lease) = read.await.map_err(ErrorBody::internal)?;
-        let (bytes, mut at) = (lease.cover(bytes?.into()), 0);
+        let read = tokio::spawn(async move {
+            let bytes = self.read(|bytes| shares.transfers.widen(&mut room, sender, bytes)).await?;
+            Ok::<_, ErrorBody>((room.cover(bytes.into()), self))
+        });
+        let (bytes, Self { with, parts, .. }) = read.await.map_err(ErrorBody::internal)??;
+        let mut at = 0;
         for (name, content) in parts {
             let found = Content::of(&bytes[at..at + content.bytes()]).expect("it has a length");
             if found != content {
@@ -176,11 +180,13 @@ impl Unread {
         Ok(Load { with, bytes })
     }
 
-    async fn read(&mut self) -> Result<Vec<u8>, ErrorBody> {
-        let (began, length) = (Instant::now(), self.length());
+    async fn read(
+        &mut self,
+        mut make_room: impl FnMut(usize) -> Result<(), ErrorBody>,
+    ) -> Result<Vec<u8>, ErrorBody> {
+        let (mut deadline, length) = (Instant::now() + BODY_TIMEOUT, self.length());
         let mut bytes = Vec::with_capacity(length);
         while let Some(body) = &mut self.body.0 {
-            let deadline = began + BODY_TIMEOUT + limits::time_to_send(bytes.len());
             let chunk = timeout_at(deadline, body.next()).await.map_err(|_| {
                 let least = limits::LEAST_BYTES_PER_SECOND;
                 ErrorCode::RequestTimeout
@@ -190,7 +196,13 @@ impl Unread {
                 Some(chunk) if bytes.len() + chunk.len() > length => {
                     return Err(self.misfit(length + 1));
                 }
-                Some(chunk) => bytes.extend_from_slice(&chunk),
+                Some(chunk) => {
+                    make_room(bytes.len() + chunk.len())?;
+                    bytes.extend_from_slice(&chunk);
+                    // A quick start earns no long pause, in which the bytes would hold their room.
+                    deadline = (deadline + limits::time_to_send(chunk.len()))
+                        .min(Instant::now() + BODY_TIMEOUT);
+                }
                 None => self.body.0 = None,
             }
         }

@@ -51,7 +51,11 @@ async fn watch(archive: Archive, latest: watch::Sender<Option<DiskSpace>>) {
 /// The data folder's disk, unless only the signing record's is short of room. Also says which it is.
 fn measure(archive: &Archive) -> Option<(DiskSpace, &'static str)> {
     let data = archive.disk_space().zip(archive.disk_bytes().ok());
-    let data = data.map(|(space, bytes)| (judge(space, bytes), "data folder"));
+    let data = data.map(|(space, bytes)| {
+        let (judged, for_blocks) =
+            (judge(space, bytes), archive.blocks().needed_free_bytes(space.total_bytes));
+        (DiskSpace { reserve_bytes: judged.reserve_bytes.max(for_blocks), ..judged }, "data folder")
+    });
     let record = archive.record_space().map(|space| (judge(space, 0), "signing record"));
     [data, record].into_iter().flatten().find(|(space, _)| space.warning().is_some()).or(data)
 }

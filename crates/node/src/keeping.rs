@@ -3,12 +3,19 @@
 use crate::Handle;
 use bytes::Bytes;
 use lattice_carrier::{Folder, Key, Later};
+use lattice_ledger::Ledger;
+use lattice_protocol::Manifest;
 use lattice_store::{Archive, BlockFolder, Outlook};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// In log time. Each round looks at every file's entry.
 const ROUNDS_APART_US: u64 = 2_000_000;
+
+/// A leaver's clock runs on in an outage, in which log time does not.
+const LEAVERS_SLACK_US: u64 = 60_000_000;
+/// A block that is open when its holder leaves may be parked for five minutes, and then has its minute.
+const LONGEST_OPEN_US: u64 = 360_000_000;
 
 pub struct Keeping(Arc<BlockFolder>);
 
@@ -42,6 +49,19 @@ impl Folder for Keeping {
         let write = self.later(move |folder| folder.write(&(shard, content), &bytes));
         Box::pin(async { write.await.unwrap_or(Err(io::ErrorKind::Interrupted.into())) })
     }
+}
+
+/// For a leaver, whose `ledger` is its last. It reads no more verdicts, so any file may be of the latest.
+pub(crate) fn time_to_keep(folder: &BlockFolder, ledger: &Ledger) -> Duration {
+    if folder.bytes().files == 0 {
+        return Duration::ZERO;
+    }
+    let is_held = |it: &Manifest| it.contents().any(|content| folder.has(&(it.shard, content)));
+    let open_us = if ledger.undecided_blocks().any(is_held) { LONGEST_OPEN_US } else { 0 };
+    let now_us = ledger.now_us();
+    // What earlier rules have promised may reach further than the present ones.
+    let until_us = ledger.kept_until_us(0).max(ledger.kept_until_us(now_us + open_us));
+    Duration::from_micros(until_us - now_us + LEAVERS_SLACK_US)
 }
 
 /// Frees the bytes that nothing keeps, in the background.

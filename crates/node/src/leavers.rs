@@ -18,7 +18,7 @@ use lattice_protocol::{
 use lattice_store::StoredSuccession;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 use tokio::time::Instant;
 
 /// Two signatures and a few reads, in pieces of a [`Budget`].
@@ -94,25 +94,37 @@ impl Statement for Confirmation {
 pub struct Departure {
     /// The seated validators that have signed that they hold all of this node's history.
     pub holders: u64,
-    /// A quorum. With that many it is safe to delete the data folder.
+    /// A quorum. With that many the history no longer needs this node.
     pub needed: u64,
+    /// For how many more seconds validators may need blocks' bytes that it keeps. It is safe to delete the
+    /// data folder only at 0.
+    #[serde(default)]
+    pub keeps_bytes_for_s: u64,
 }
 
 impl Departure {
     pub fn is_safe(&self) -> bool {
-        self.holders >= self.needed
+        self.holders >= self.needed && self.keeps_bytes_for_s == 0
     }
 }
 
 impl fmt::Display for Departure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { holders, needed } = self;
+        let Self { holders, needed, keeps_bytes_for_s } = self;
         write!(f, "this node no longer has a seat, and ")?;
         if self.is_safe() {
             return write!(
                 f,
                 "{holders} seated validators hold all of its history: it is safe to stop this node \
                  and delete its data folder"
+            );
+        }
+        if holders >= needed {
+            let minutes = keeps_bytes_for_s.div_ceil(60);
+            return write!(
+                f,
+                "validators still get recent blocks' data from it: keep this node running, and keep \
+                 its data folder, for another {minutes} min"
             );
         }
         write!(
@@ -190,6 +202,8 @@ impl Leavers {
 pub struct Bequest {
     extent: Extent,
     has_left: bool,
+    /// By its own clock, since it no longer sees log time move.
+    keeps_bytes_until: Option<Instant>,
     /// By seat, the key that has signed for all of [`Self::extent`]'s verdicts.
     holders: BTreeMap<ValidatorId, HexBytes<32>>,
     /// The last seat that it notified, and when the next one's turn comes.
@@ -200,7 +214,13 @@ impl Bequest {
     pub fn new(nonce: [u8; 32], me: ValidatorId, now: Instant) -> Self {
         let nonce = HexBytes(nonce);
         let extent = Extent { era: 0, verdicts: 0, root: Frontier::default().root(), nonce };
-        Self { extent, has_left: false, holders: BTreeMap::new(), turn: (me, now) }
+        Self {
+            extent,
+            has_left: false,
+            keeps_bytes_until: None,
+            holders: BTreeMap::new(),
+            turn: (me, now),
+        }
     }
 
     /// Call it whenever the node's history may have grown. `key` has had the seat `me`.
@@ -250,9 +270,22 @@ impl Bequest {
     }
 
     /// `None` unless the seat is vacant or another operator's. Of a quorum, over a third are honest.
-    pub fn departure(&self, committee: &Committee) -> Option<Departure> {
+    /// `keeping` is asked once, for how long its blocks' bytes must stay.
+    pub fn departure(
+        &mut self,
+        committee: &Committee,
+        keeping: impl FnOnce() -> Duration,
+        now: Instant,
+    ) -> Option<Departure> {
+        self.keeps_bytes_until =
+            self.has_left.then(|| self.keeps_bytes_until.unwrap_or_else(|| now + keeping()));
+        let left = self.keeps_bytes_until?.saturating_duration_since(now);
         let (holders, needed) = (self.holders.len() as u64, committee.seats().quorum() as u64);
-        self.has_left.then_some(Departure { holders, needed })
+        Some(Departure {
+            holders,
+            needed,
+            keeps_bytes_for_s: left.as_millis().div_ceil(1000) as u64,
+        })
     }
 }
 

@@ -17,7 +17,14 @@ use bytes::Bytes;
 use holdings::Holdings;
 use lattice_protocol::{Content, Decision, Verdict};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 const MARK: &str = "read-";
 /// Bytes leave the journal this much of its volume, or a twentieth if that is less, since a node stops
@@ -52,6 +59,8 @@ pub struct BlockFolder {
     /// Held while a name is used or changed, and never during a sync.
     naming: Mutex<()>,
     reading: Mutex<Reading>,
+    /// Of the files that it has been given since its opening.
+    longest: AtomicU64,
 }
 
 #[derive(Default)]
@@ -61,6 +70,11 @@ struct Reading {
     mark: Option<String>,
     marked_us: u64,
     stuck_since_us: Option<u64>,
+}
+
+/// For a file of this `room`, of a shard that has `held` so much already.
+fn needed_free(room: u64, held: u64, total_bytes: u64) -> u64 {
+    room + held / TAKEN_FOR_EACH_FREE + RESERVE_BYTES.min(total_bytes / 20)
 }
 
 impl BlockFolder {
@@ -82,7 +96,14 @@ impl BlockFolder {
             spare.map_or(Ok(()), |name| files.remove(&name))?;
         }
         let (holdings, reading) = (Mutex::new(holdings), Mutex::new(reading));
-        Ok(Self { disk, files, holdings, naming: Mutex::default(), reading })
+        Ok(Self {
+            disk,
+            files,
+            holdings,
+            naming: Mutex::default(),
+            reading,
+            longest: AtomicU64::new(0),
+        })
     }
 
     /// Runs `job` so that its syncs do not hold up the caller.
@@ -110,6 +131,11 @@ impl BlockFolder {
         self.holdings.lock().bytes()
     }
 
+    /// On a disk of this size with less free, the largest shard's next file may be refused.
+    pub fn needed_free_bytes(&self, total_bytes: u64) -> u64 {
+        needed_free(self.longest.load(Relaxed), self.holdings.lock().most_bytes(), total_bytes)
+    }
+
     /// Gives only bytes that have the part's root. After a failure the part is not held until it is
     /// written again.
     pub fn read(&self, part: &Part) -> Option<Bytes> {
@@ -131,12 +157,14 @@ impl BlockFolder {
 
     /// The caller has checked the bytes. They outlast a power cut once this returns.
     pub fn write(&self, part: &Part, bytes: &Bytes) -> io::Result<()> {
-        if self.renew(part) {
+        // Damage shows only in a read.
+        if self.renew(part) && self.read(part).is_some() {
             return Ok(());
         }
-        let left_free = self.holdings.lock().bytes_of(part.0) / TAKEN_FOR_EACH_FREE;
+        self.longest.fetch_max(part.1.room(), Relaxed);
+        let held = self.holdings.lock().bytes_of(part.0);
         let is_short = |Space { free_bytes, total_bytes }| {
-            free_bytes < part.1.room() + left_free + RESERVE_BYTES.min(total_bytes / 20)
+            free_bytes < needed_free(part.1.room(), held, total_bytes)
         };
         if self.disk.space().is_some_and(is_short) {
             return Err(io::ErrorKind::StorageFull.into());

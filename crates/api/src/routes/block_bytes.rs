@@ -3,7 +3,7 @@
 use super::{
     extract::{NoKeys, Path, Query},
     receipts::confirmed,
-    submit::{authenticate, receipt},
+    submit::{authenticate, life_of, receipt},
 };
 use crate::{
     download::{BlockPart, Download},
@@ -78,9 +78,12 @@ fn are_wanted(api: &Api, signed: Signed<Manifest>) -> Result<bool, ErrorBody> {
     let (ledger, Manifest { shard, slot, .. }) = (history.ledger(), block);
     let standing = ledger.admissibility(&entry);
     if standing == Admissibility::Repeat {
-        return Ok(
-            undecided(ledger, shard, slot).is_some() && authenticate(&history, &entry).is_ok()
-        );
+        let life_us = life_of(&history, block.reference())?
+            .filter(|_| undecided(ledger, shard, slot).is_some());
+        let Some(life_us) = life_us else { return Ok(false) };
+        // The shard's key may have changed since the block was logged.
+        return Ok(authenticate(&history, &entry).is_ok()
+            || api.is_by_producer_at(&history, &signed, *life_us.start())?);
     } else if !standing.may_count() && history.find(shard, slot)?.is_some() {
         return Ok(false);
     }

@@ -222,7 +222,10 @@ pub(super) fn authenticate(history: &Proved, entry: &Entry) -> Result<(), ErrorB
 }
 
 /// The log times at which the block was open, if it is in the log.
-fn life_of(history: &History, block: BlockRef) -> Result<Option<RangeInclusive<u64>>, ErrorBody> {
+pub(super) fn life_of(
+    history: &History,
+    block: BlockRef,
+) -> Result<Option<RangeInclusive<u64>>, ErrorBody> {
     if let Some(open) = history.ledger().open_block(block.shard, block.slot) {
         return Ok((open.reference == block).then_some(open.logged_us..=u64::MAX));
     }

@@ -1,8 +1,9 @@
-//! Shares a bounded resource among client addresses, so that a greedy one cannot take it all.
+//! Shares a bounded resource among client addresses, or shards, so that a greedy one cannot take it all.
 
 use crate::limits::Allowance;
 use std::{
     collections::HashMap,
+    hash::Hash,
     net::{IpAddr, Ipv6Addr},
     sync::{Arc, Mutex},
 };
@@ -20,31 +21,30 @@ impl From<IpAddr> for Peer {
     }
 }
 
-#[derive(Default)]
-struct Usage {
+struct Usage<Holder> {
     total: usize,
-    by_peer: HashMap<Peer, usize>,
+    by_peer: HashMap<Holder, usize>,
 }
 
 #[derive(Clone)]
-pub struct Leases {
+pub struct Leases<Holder = Peer> {
     allowance: Allowance,
-    usage: Arc<Mutex<Usage>>,
+    usage: Arc<Mutex<Usage<Holder>>>,
 }
 
 /// Gives its amount back when dropped.
-pub struct Lease {
-    usage: Arc<Mutex<Usage>>,
-    peer: Peer,
+pub struct Lease<Holder: Copy + Eq + Hash = Peer> {
+    usage: Arc<Mutex<Usage<Holder>>>,
+    peer: Holder,
     amount: usize,
 }
 
-impl Leases {
+impl<Holder: Copy + Eq + Hash> Leases<Holder> {
     pub fn new(allowance: Allowance) -> Self {
-        Self { allowance, usage: Arc::default() }
+        Self { allowance, usage: Arc::new(Mutex::new(Usage { total: 0, by_peer: HashMap::new() })) }
     }
 
-    pub fn lease(&self, peer: Peer, amount: usize) -> Option<Lease> {
+    pub fn lease(&self, peer: Holder, amount: usize) -> Option<Lease<Holder>> {
         let mut usage = self.usage.lock().expect("a panic ends the process");
         let held = usage.by_peer.get(&peer).unwrap_or(&0) + amount;
         if usage.total + amount > self.allowance.ceiling(held) {
@@ -56,7 +56,7 @@ impl Leases {
     }
 }
 
-impl Drop for Lease {
+impl<Holder: Copy + Eq + Hash> Drop for Lease<Holder> {
     fn drop(&mut self) {
         let mut usage = self.usage.lock().expect("a panic ends the process");
         usage.total -= self.amount;

@@ -14,17 +14,22 @@ use std::{
 /// The lengths of bodies, each for as long as its [`Room`] lasts.
 type Shares = Vec<Weak<usize>>;
 
+/// An upload takes its room in steps of this, as its bytes come. So one that sends none holds none.
+const STEP_BYTES: usize = 64 << 10;
+
 pub struct Transfers {
     uploads: Leases,
-    /// Behind a proxy or a follower, many shards share an address.
-    by_shard: Mutex<HashMap<(Peer, u16), Shares>>,
+    /// The same bytes, since a producer can have many addresses.
+    shards_uploads: Leases<u16>,
+    /// By their stated lengths, so that a client with many under way is refused at their start.
+    begun: Mutex<HashMap<(Peer, u16), Shares>>,
     /// Apart, so that no reader can keep a producer out.
     downloads: Leases,
 }
 
 /// Gives the room back when dropped.
 pub struct Room {
-    _lease: Lease,
+    leases: Vec<(Lease, Option<Lease<u16>>)>,
     _share: Option<Arc<usize>>,
 }
 
@@ -48,34 +53,58 @@ impl Room {
 
 impl Default for Transfers {
     fn default() -> Self {
-        let [uploads, downloads] = [UPLOADED_BYTES, DOWNLOADED_BYTES].map(Leases::new);
-        Self { uploads, by_shard: Mutex::default(), downloads }
+        Self {
+            uploads: Leases::new(UPLOADED_BYTES),
+            shards_uploads: Leases::new(UPLOADED_BYTES),
+            begun: Mutex::default(),
+            downloads: Leases::new(DOWNLOADED_BYTES),
+        }
     }
 }
 
+fn crowded() -> ErrorBody {
+    ErrorCode::Busy.because("too many blocks' bytes are being received; send fewer at once")
+}
+
 impl Transfers {
-    pub fn upload(&self, client: Peer, shard: u16, bytes: usize) -> Result<Room, ErrorBody> {
-        let mut by_shard = self.by_shard.lock().expect("a panic ends the process");
-        by_shard.retain(|_, shares| {
+    /// The room is empty until it is widened.
+    pub fn upload(&self, sender: (Peer, u16), length: usize) -> Result<Room, ErrorBody> {
+        let mut begun = self.begun.lock().expect("a panic ends the process");
+        begun.retain(|_, shares| {
             shares.retain(|it| it.strong_count() > 0);
             !shares.is_empty()
         });
-        let shares = by_shard.entry((client, shard)).or_default();
-        let used: usize = shares.iter().filter_map(Weak::upgrade).map(|it| *it).sum();
-        let lease = self.uploads.lease(client, bytes).filter(|_| used < SHARD_UPLOADED_BYTES);
-        let lease = lease.ok_or_else(|| {
-            ErrorCode::Busy.because("too many blocks' bytes are being received; send fewer at once")
-        })?;
-        let share = Arc::new(bytes);
+        let shares = begun.entry(sender).or_default();
+        if shares.iter().filter_map(Weak::upgrade).map(|it| *it).sum::<usize>()
+            >= SHARD_UPLOADED_BYTES
+        {
+            return Err(crowded());
+        }
+        let share = Arc::new(length);
         shares.push(Arc::downgrade(&share));
-        Ok(Room { _lease: lease, _share: Some(share) })
+        Ok(Room { leases: Vec::new(), _share: Some(share) })
+    }
+
+    /// Makes an upload's room hold so many `bytes` in all.
+    pub fn widen(
+        &self,
+        room: &mut Room,
+        (client, shard): (Peer, u16),
+        bytes: usize,
+    ) -> Result<(), ErrorBody> {
+        while room.leases.len() * STEP_BYTES < bytes {
+            let of_shard = self.shards_uploads.lease(shard, STEP_BYTES).ok_or_else(crowded)?;
+            let of_client = self.uploads.lease(client, STEP_BYTES).ok_or_else(crowded)?;
+            room.leases.push((of_client, Some(of_shard)));
+        }
+        Ok(())
     }
 
     pub fn download(&self, client: Peer, bytes: usize) -> Result<Room, ErrorBody> {
         let lease = self.downloads.lease(client, bytes).ok_or_else(|| {
             ErrorCode::Busy.because("too many blocks' bytes are waiting to be read")
         })?;
-        Ok(Room { _lease: lease, _share: None })
+        Ok(Room { leases: vec![(lease, None)], _share: None })
     }
 }
 
@@ -84,17 +113,34 @@ mod tests {
     use super::*;
     use std::net::IpAddr;
 
+    const LENGTH: usize = 8 << 20;
+
+    fn send(transfers: &Transfers, host: u8, shard: u16, sent: usize) -> Option<Bytes> {
+        let sender = (IpAddr::from([192, 0, 2, host]).into(), shard);
+        let mut room = transfers.upload(sender, LENGTH).ok()?;
+        transfers.widen(&mut room, sender, sent).ok()?;
+        Some(room.cover(vec![0].into()))
+    }
+
     #[test]
     fn a_shard_that_floods_leaves_room_for_another_at_its_address() {
-        let (transfers, proxy) = (Transfers::default(), IpAddr::from([192, 0, 2, 1]).into());
-        let flood =
-            || Vec::from_iter(std::iter::from_fn(|| transfers.upload(proxy, 0, 8 << 20).ok()));
-        let rooms = flood();
-        assert_eq!(rooms.len(), SHARD_UPLOADED_BYTES / (8 << 20));
-        assert!(transfers.upload(proxy, 1, 8 << 20).is_ok());
-        let copies = Vec::from_iter(rooms.into_iter().map(|it| it.cover(vec![0].into())));
-        assert!(flood().is_empty());
-        drop(copies);
+        let transfers = Transfers::default();
+        let flood = || Vec::from_iter(std::iter::from_fn(|| send(&transfers, 1, 0, LENGTH)));
+        let held = flood();
+        assert_eq!(held.len(), SHARD_UPLOADED_BYTES / LENGTH);
+        assert!(send(&transfers, 1, 1, LENGTH).is_some() && flood().is_empty());
+        drop(held);
         assert!(!flood().is_empty());
+    }
+
+    #[test]
+    fn so_does_one_with_many_addresses_and_uploads_without_bytes_keep_out_no_one() {
+        let transfers = Transfers::default();
+        let flood = |shard, sent| {
+            Vec::from_iter((0..200).filter_map(|host| send(&transfers, host, shard, sent)))
+        };
+        let (idle, full) = (flood(1, 0), flood(0, LENGTH));
+        assert_eq!((idle.len(), full.len()), (200, 16));
+        assert!(send(&transfers, 255, 1, LENGTH).is_some());
     }
 }

@@ -175,7 +175,7 @@ impl DiskSpace {
         (self.free_bytes < self.reserve_bytes).then(|| {
             format!(
                 "the disk is nearly full, with {self}: make room or enlarge it, since the node \
-                 stops when it is full"
+                 refuses blocks' data, and stops when it is full"
             )
         })
     }

@@ -4,6 +4,7 @@ use super::Node;
 use crate::{
     NodeError,
     courier::Sender,
+    keeping::time_to_keep,
     leavers::{Confirmation, Departure, Extent, Word},
 };
 use tokio::time::Instant;
@@ -92,9 +93,11 @@ impl Node {
     pub(super) fn offer_history(&mut self, now: Instant) {
         let (known, seat) = (self.network.courier.succession(), &self.seat);
         self.bequest.review(known, &self.archive.frontier(), (seat.me, seat.secret.signing_key()));
-        let departure = self.bequest.departure(known.current());
+        let keeping = || time_to_keep(self.archive.blocks(), &self.chain.settled().ledger);
+        let departure = self.bequest.departure(known.current(), keeping, now);
         let before = std::mem::replace(&mut self.clients.shown.departure, departure);
-        let is_news = |new: &Departure| before.is_none_or(|old| old.is_safe() != new.is_safe());
+        let stage = |it: &Departure| (it.holders >= it.needed, it.is_safe());
+        let is_news = |new: &Departure| before.is_none_or(|old| stage(&old) != stage(new));
         departure.filter(is_news).inspect(|departure| tracing::warn!("{departure}"));
         departure.inspect(|_| self.lane.worker.leave());
         if let Some(seat) = self.bequest.next_to_notify(seat.committee.seats(), now) {

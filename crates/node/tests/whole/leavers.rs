@@ -81,7 +81,10 @@ impl Cluster {
         assert!((0..4).all(|node| self.node(node).archive().missing() == 0), "it is stranded");
         let history = self.as_seat_three(leaver, |it| it.served(3));
         assert!(history.len() == 12 && (0..4).all(|node| self.served(node) == history));
-        assert_eq!(self.departure(leaver), Departure { holders: 4, needed: 3 });
+        assert_eq!(
+            self.departure(leaver),
+            Departure { holders: 4, needed: 3, keeps_bytes_for_s: 0 }
+        );
     }
 }
 
@@ -122,6 +125,26 @@ async fn the_log_goes_on_from_the_last_batches_of_an_era_that_only_its_leaver_ho
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leaver_that_keeps_a_block_s_bytes_is_needed_for_their_time() {
+    let mut cluster = Cluster::started(2);
+    cluster.produce(6).await;
+    let part = (0, lattice_protocol::Content::of(b"data").unwrap());
+    cluster.node(3).archive().blocks().write(&part, &"data".into()).unwrap();
+    let mut leaver = cluster.give_seat_three_away().await;
+    cluster.start(3, None);
+    pass(40).await;
+    let early = cluster.departure(&mut leaver);
+    assert!(early.holders >= early.needed && !early.is_safe(), "{early:?}");
+    assert!((3550..3660).contains(&early.keeps_bytes_for_s), "{early:?}");
+    assert!(early.to_string().contains("keep this node running"));
+
+    // Only the leaver's clock need run.
+    (0..4).for_each(|node| cluster.kill(node));
+    pass(early.keeps_bytes_for_s + 1).await;
+    assert!(cluster.departure(&mut leaver).is_safe());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leaver_may_delete_its_folder_only_while_a_quorum_holds_all_its_verdicts() {
     let mut cluster = Cluster::started(2);
     cluster.produce(6).await;
@@ -131,7 +154,10 @@ async fn a_leaver_may_delete_its_folder_only_while_a_quorum_holds_all_its_verdic
     pass(60).await;
     assert!(cluster.node(3).is_ready());
     // The newcomer gets from the leaver what its link does not bring.
-    assert_eq!(cluster.departure(&mut leaver), Departure { holders: 3, needed: 3 });
+    assert_eq!(
+        cluster.departure(&mut leaver),
+        Departure { holders: 3, needed: 3, keeps_bytes_for_s: 0 }
+    );
 
     cluster.as_seat_three(&mut leaver, |it| it.kill(3));
     cluster.kill(3);

@@ -108,6 +108,11 @@ impl Holdings {
         self.all.get(&shard).copied().unwrap_or(0)
     }
 
+    /// Of any one shard.
+    pub fn most_bytes(&self) -> u64 {
+        self.all.values().copied().max().unwrap_or(0)
+    }
+
     pub fn loose_bytes(&self, shard: u16) -> u64 {
         self.loose.get(&shard).copied().unwrap_or(0)
     }

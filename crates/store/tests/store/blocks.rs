@@ -155,6 +155,11 @@ fn a_damaged_file_is_not_served_and_its_replacement_is_kept_as_long() {
     rig.folder.write(&part("data"), &"data".into()).unwrap();
     rig.run_until(KEPT_S - 1);
     assert!(rig.serves("data"));
+
+    // Likewise if no read has found the damage yet.
+    rig.disk.block_files().write(&rig.files()[0], &"d".into()).unwrap();
+    rig.folder.write(&part("data"), &"data".into()).unwrap();
+    assert!(rig.serves("data"));
 }
 
 #[test]
