@@ -2,15 +2,19 @@
 
 use crate::{
     PART_BYTES,
-    timers::{GUESTS_ROUND_TRIP, PATIENCE, STRUCK_FOR},
+    timers::{GUESTS_ROUND_TRIP, LONGEST_PATIENCE, PATIENCE, STRUCK_FOR},
 };
 use lattice_link::{Limit, Limiter, Link, timers::SHUNNED_FOR};
 use lattice_protocol::{Committee, Seats, ValidatorId};
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// So many parts are asked of one peer at a time.
 pub const WINDOW: usize = 16;
+const DELAYS_REMEMBERED: usize = 31;
 const QUESTIONS: Limit = Limit::per_second(500);
 /// In bytes, of closed blocks that it makes this node read from its disk.
 const READS: Limit = Limit::per_second(4 << 20);
@@ -66,11 +70,21 @@ pub struct Peers {
     pub me: ValidatorId,
     pub lines: Lines,
     peers: BTreeMap<ValidatorId, Peer>,
+    /// Of the latest answers, beyond their round trips.
+    delays: VecDeque<Duration>,
+    /// Their median, which a lying third cannot set.
+    usual_delay: Duration,
 }
 
 impl Peers {
     pub fn new(me: ValidatorId, lines: Lines) -> Self {
-        Self { me, lines, peers: BTreeMap::new() }
+        Self {
+            me,
+            lines,
+            peers: BTreeMap::new(),
+            delays: VecDeque::new(),
+            usual_delay: Duration::ZERO,
+        }
     }
 
     /// A new era may have given a banned peer's seat to another operator.
@@ -118,7 +132,21 @@ impl Peers {
     pub fn begin_request(&mut self, peer: ValidatorId) -> Duration {
         self.of(peer).awaited += 1;
         let queue = self.lines.time_of_parts(1 + self.peers[&peer].awaited);
-        self.round_trip(peer).unwrap_or_default() * 5 / 4 + PATIENCE + queue
+        self.round_trip(peer).unwrap_or_default() * 5 / 4
+            + (PATIENCE + queue).max(self.longest_usual_delay())
+    }
+
+    pub fn note_answer(&mut self, peer: ValidatorId, took: Duration) {
+        self.delays.truncate(DELAYS_REMEMBERED - 1);
+        self.delays.push_front(took.saturating_sub(self.round_trip(peer).unwrap_or_default()));
+        let mut delays = Vec::from(self.delays.clone());
+        delays.sort();
+        self.usual_delay = delays[(delays.len() - 1) / 2];
+    }
+
+    /// Where all answers are slow, a line or a machine is full, and asking again would only fill it further.
+    pub fn longest_usual_delay(&self) -> Duration {
+        (3 * self.usual_delay).min(LONGEST_PATIENCE)
     }
 
     pub fn end_request(&mut self, peer: ValidatorId) {

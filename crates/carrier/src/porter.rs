@@ -6,7 +6,7 @@ use crate::{
     dock::Letter,
     handle::Call,
     peers::Lines,
-    timers::{HELD_BACK_FOR, WRITES_APART},
+    timers::{FAILED_WRITES_LOGGED_EVERY, HELD_BACK_FOR, WRITES_APART},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -14,6 +14,7 @@ use lattice_link::{Arrival, Bulk, Link};
 use lattice_protocol::{Committee, ValidatorId};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::Arc,
 };
 use tokio::{
@@ -30,7 +31,7 @@ enum Done {
     Read(Key, Option<Bytes>),
     Written(Key, Bytes),
     /// A write has failed, and it is time for the next.
-    Rested(Key),
+    Failed(Key, io::Error),
 }
 
 struct Waiter {
@@ -52,6 +53,7 @@ pub struct Porter {
     lines: watch::Receiver<Lines>,
     log: watch::Receiver<Option<Arc<dyn Log>>>,
     tamper: Option<Tamper>,
+    warned: Option<Instant>,
 }
 
 impl Porter {
@@ -81,6 +83,7 @@ impl Porter {
             lines: lines.1,
             log: log.1,
             tamper: None,
+            warned: None,
         };
         let dock = Dock {
             arrivals: arrivals.0,
@@ -203,10 +206,9 @@ impl Porter {
             let write = self.folder.write(key, bytes.clone());
             self.errands.push(Box::pin(async move {
                 let Err(error) = write.await else { return Done::Written(key, bytes) };
-                tracing::warn!(%error, "cannot keep a block's data, so the block is not run here");
                 drop(bytes);
                 sleep(WRITES_APART).await;
-                Done::Rested(key)
+                Done::Failed(key, error)
             }));
         }
     }
@@ -219,7 +221,11 @@ impl Porter {
                 self.depot.on_written(&key);
                 self.deliver(key, bytes, true);
             }
-            Done::Rested(key) => {
+            Done::Failed(key, error) => {
+                if self.warned.is_none_or(|at| at.elapsed() >= FAILED_WRITES_LOGGED_EVERY) {
+                    self.warned = Some(Instant::now());
+                    tracing::warn!(%error, "cannot keep blocks' data, so those blocks are not run here");
+                }
                 self.writing.remove(&key);
                 self.review(key);
             }

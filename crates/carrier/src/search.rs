@@ -102,6 +102,8 @@ struct Gap {
     /// In this cycle through all who may have it.
     asked: Vec<ValidatorId>,
     awaited: Vec<Request>,
+    /// The first that went unanswered for too long.
+    overdue: Option<Request>,
     rests_until: Instant,
 }
 
@@ -163,13 +165,14 @@ impl Search {
     }
 
     pub fn is_stalled(&self, peers: &Peers, now: Instant) -> bool {
-        let limit = STALLED_AFTER + peers.lines.time_of_parts(4);
+        let limit = STALLED_AFTER + peers.lines.time_of_parts(4).max(peers.longest_usual_delay());
         self.vain_since.is_some_and(|since| now >= since + limit)
     }
 
     pub fn add_gap(&mut self, index: u32, keepers: Vec<ValidatorId>, now: Instant) {
         let (tries, asked, awaited) = <_>::default();
-        let new = Gap { keepers: Vec::new(), tries, asked, awaited, rests_until: now };
+        let new =
+            Gap { keepers: Vec::new(), tries, asked, awaited, overdue: None, rests_until: now };
         self.gaps.entry(index).or_insert(new).keepers = keepers;
         self.due = now;
     }
@@ -193,6 +196,9 @@ impl Search {
 
     pub fn on_part(&mut self, index: u32, from: ValidatorId, asking: &mut Asking, now: Instant) {
         let Some(gap) = self.gaps.remove(&index) else { return };
+        if let Some(request) = gap.overdue.iter().chain(&gap.awaited).find(|it| it.peer == from) {
+            asking.peers.note_answer(from, now - request.sent);
+        }
         for Request { peer, .. } in gap.awaited {
             asking.peers.end_request(peer);
             self.waited_for.extend((peer != from).then_some(peer));
@@ -255,7 +261,10 @@ impl Search {
         for gap in self.gaps.values_mut() {
             let is_over =
                 |it: &mut Request| now >= it.deadline(peers) || peers.is_banned(it.peer, now);
-            for Request { peer, .. } in Vec::from_iter(gap.awaited.extract_if(.., is_over)) {
+            for request @ Request { peer, .. } in
+                Vec::from_iter(gap.awaited.extract_if(.., is_over))
+            {
+                gap.overdue.get_or_insert(request);
                 peers.end_request(peer);
                 peers.strike(peer, now);
                 self.waited_for.extend((!self.waited_for.contains(&peer)).then_some(peer));
@@ -281,6 +290,7 @@ impl Search {
             let gap = self.gaps.get_mut(&index).expect("it was just listed");
             if sources.is_empty() {
                 gap.asked.clear();
+                gap.overdue = None;
                 (gap.rests_until, self.is_at_a_loss) = (now + CYCLES_APART, true);
                 self.vain_since.get_or_insert(now);
                 note_due(gap.rests_until);

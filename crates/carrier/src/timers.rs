@@ -10,6 +10,8 @@ use std::time::Duration;
 
 /// Beyond a round trip, for a peer's queue and a busy loop at each end.
 pub const PATIENCE: Duration = ms(200);
+/// However slow answers have lately been.
+pub const LONGEST_PATIENCE: Duration = secs(5);
 /// A peer that is sending other parts may be a liar that drips them.
 pub const LONGEST_EXTRA_PATIENCE: Duration = secs(2);
 /// For a keeper that lacks its part. The part is usually one hop away.
@@ -52,3 +54,5 @@ pub const SWEPT_EVERY: Duration = secs(1);
 /// A failed read may have been a passing fault.
 pub const DAMAGE_BELIEVED_FOR: Duration = secs(60);
 pub const WRITES_APART: Duration = secs(1);
+/// A full disk lasts, and would otherwise fill the log.
+pub const FAILED_WRITES_LOGGED_EVERY: Duration = secs(60);

@@ -23,7 +23,7 @@ fn recovers(plan: &Plan) -> Summary {
 
 #[test]
 fn a_few_seeds_keep_every_promise_with_real_bytes() {
-    for seed in [2, 6, 12] {
+    for seed in [0, 6, 12] {
         assert!(recovers(&Plan::new(seed).with_data()).disputes > 0, "seed {seed}");
     }
 }

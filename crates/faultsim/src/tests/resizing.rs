@@ -47,6 +47,16 @@ fn two_elections_each_replace_every_operator_with_an_ambush_at_each_handover() {
 }
 
 #[test]
+fn bytes_outlast_two_elections_that_each_replace_every_operator() {
+    let all = Vec::from_iter(0..12);
+    let plan = elected(through(&[&all[..4], &all[4..8], &all[8..]], 240_000, vec![]));
+    let summary = run(&plan.with_data()).unwrap();
+    let accepted = summary.verdicts - summary.rejections;
+    assert_eq!((summary.resizings, summary.departures), (2, 0), "{summary:?}");
+    assert!(summary.kept_copies_fetched >= accepted, "{summary:?}");
+}
+
+#[test]
 fn four_grow_to_ten_and_shrink_to_five_with_an_ambush_at_each_handover() {
     let all = Vec::from_iter(0..10);
     let sets = [&all[..4], &all[..6], &all[..9], &all, &[0, 1, 5, 6, 7, 8, 9], &[0, 5, 6, 7, 9]];

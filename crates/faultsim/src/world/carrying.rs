@@ -23,7 +23,7 @@ impl World<'_> {
     }
 
     /// Each honest backer of an accepted block has its bytes after a power cut, and a client of any node
-    /// gets them from those that are up.
+    /// gets them from those that are up, with or without their seats.
     pub(super) fn check_bytes_are_kept(&mut self) -> Result<()> {
         let Some(cargo) = self.plan.cargo else { return Ok(()) };
         let mut fetches = Vec::new();
@@ -31,11 +31,14 @@ impl World<'_> {
             let seat = index as ValidatorId;
             let is_intact = !machine.has_lost_folder && !machine.is_newcomer && !machine.has_rotted;
             if !is_intact
-                || !machine.is_member(&self.keys)
+                || !machine.may_be_member(&self.keys)
                 || self.plan.traffic.liars.contains(&seat)
             {
                 continue;
             }
+            let is_leaver =
+                !machine.is_seated && machine.is_steady() && machine.serving().is_some();
+            let is_up = is_leaver || self.healed.contains(&index);
             let drive = Arc::new(machine.drive.after_power_cut(self.plan.seed));
             let archive = lattice_store::open(drive, self.keys.network(), seat)?.archive;
             let carried = self.history.accepted.values().filter(|open| open.block.data.is_some());
@@ -46,7 +49,7 @@ impl World<'_> {
                 ensure!(is_kept, "data: machine {index} backed {:?}, and lacks it", open.reference);
                 let asked = self.healed[open.block.slot as usize % self.healed.len()];
                 if let Some(process) = self.machines[asked].serving()
-                    && self.healed.contains(&index)
+                    && is_up
                 {
                     fetches.push((open.reference, bytes, process.fetch_for_client(key)));
                 }

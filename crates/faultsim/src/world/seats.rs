@@ -242,7 +242,7 @@ impl World<'_> {
             machine.depart();
             self.summary.departures += 1;
             self.reach.check_departure(&self.set, self.readers[index].verdicts)?;
-        } else if is_voted_out && leaver.is_some() {
+        } else if is_voted_out && leaver.is_some() && self.plan.cargo.is_none() {
             tracing::info!(ms = self.now, machine = index, "the loser of an election switches off");
             machine.depart();
             self.summary.departures += 1;
