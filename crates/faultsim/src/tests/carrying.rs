@@ -46,7 +46,8 @@ fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
     let traffic = Traffic { scenario: "traffic.work = '200ms'".into(), ..Traffic::default() };
     let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
     let summary = recovers(&Plan { traffic, cargo, ..plan(7, 20_000, Vec::new()) });
-    assert!(summary.rejections == 2 && summary.longest_wait_ms < 20_000, "{summary:?}");
+    // Of the last blocks two are bad, and a bare quorum cannot outvote the objector to a third.
+    assert!(summary.rejections == 3 && summary.longest_wait_ms < 20_000, "{summary:?}");
 }
 
 #[test]
