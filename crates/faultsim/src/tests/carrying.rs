@@ -28,30 +28,31 @@ fn a_few_seeds_keep_every_promise_with_real_bytes() {
     }
 }
 
+/// The gang backs bad blocks. Seat 9 also serves garbage, 7 and 8 serve nothing, and 8 asks without end.
 #[test]
 fn one_honest_holder_feeds_disputes_beside_a_third_that_lies_about_the_bytes() {
     let weather = Weather { delay: 100, loss: 0.01, ..Weather::default() };
-    let mut plan = plan(10, 20_000, vec![(0, Fault::Weather(weather))]);
-    let gang = vec![7, 8, 9];
+    let (mut bare, gang) = (plan(10, 20_000, vec![(0, Fault::Weather(weather))]), vec![7, 8, 9]);
     for &liar in &gang {
-        plan.hosts[usize::from(liar)].lies = Some(Lies { tricks: Vec::new(), gang: gang.clone() });
+        bare.hosts[usize::from(liar)].lies = Some(Lies { tricks: Vec::new(), gang: gang.clone() });
     }
-    let without_bytes = run(&plan).unwrap().longest_wait_ms;
-    plan.cargo = Some(Cargo { only_holder: Some(0), ..LONG });
-    let summary = recovers(&plan);
-    assert!(
-        summary.disputes > 0 && summary.longest_wait_ms < without_bytes + 10_000,
-        "{without_bytes} ms, {summary:?}"
-    );
+    let scenario = "traffic.work = '200ms'\n[[event]]\nat = '0s'\nkind = 'invalid-blocks'\n\
+                    per_minute = 10\ngroup = 'liars'";
+    bare.traffic = Traffic { scenario: scenario.into(), liars: gang, lasts: 15_000 };
+    bare.last_backers = Some("liars");
+    let before = run(&bare).unwrap();
+    let summary = recovers(&Plan { cargo: Some(Cargo { only_holder: Some(0), ..LONG }), ..bare });
+    let is_as_quick = summary.longest_wait_ms < before.longest_wait_ms + 5000;
+    assert!(summary.disputes > 1 && is_as_quick, "{before:?}\n{summary:?}");
 }
 
 #[test]
 fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
     let traffic = Traffic { scenario: "traffic.work = '200ms'".into(), ..Traffic::default() };
-    let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
-    let summary = recovers(&Plan { traffic, cargo, ..plan(7, 20_000, Vec::new()) });
-    // Of the last blocks two are bad, and a bare quorum cannot outvote the objector to a third.
-    assert!(summary.rejections == 3, "{summary:?}");
+    let bare = Plan { traffic, ..plan(7, 20_000, Vec::new()) };
+    let rejections = run(&bare).unwrap().rejections;
+    let summary = recovers(&Plan { cargo: Some(Cargo { withheld_for: 45_000, ..LONG }), ..bare });
+    assert_eq!(summary.rejections, rejections, "{summary:?}");
     // The last bytes come at most 45 s after the healing.
     assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
 }
