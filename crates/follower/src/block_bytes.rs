@@ -3,7 +3,6 @@
 use crate::{
     follower::Follower,
     forwarding::{Among, Route},
-    places::Errand,
     receipts::Sender,
     upstream::{Failure, bytes},
 };
@@ -44,7 +43,7 @@ async fn fetch(
     content: Content,
 ) -> Result<Bytes, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
-    let _place = follower.places.take(client, Errand::Bytes)?;
+    let _place = follower.places.await_for_bytes(client).await?;
     let (mut expired, mut has_failed) = (None, false);
     for (upstream, request) in route.each(|upstream| upstream.get(uri.path())) {
         match bytes(request, content.bytes()).await {

@@ -1,9 +1,10 @@
 //! Bounds the requests that are under way for clients, and so their rate.
 //!
 //! A validator gives one address 384 connections and 2,000 points a second. These take up to 352
-//! and 1,600, which leaves the rest for the follower's polls, proofs and questions.
+//! and 1,600, which leaves the rest for the follower's polls, proofs and questions. Blocks' bytes have
+//! 2,000 further points, of which they take 1,600 too.
 
-use crate::timers::LEAST_FORWARDING;
+use crate::timers::{LEAST_FETCH, LEAST_FORWARDING, PLACE_PATIENCE};
 use lattice_api::{
     Lease, Leases, Peer,
     limits::Allowance,
@@ -12,6 +13,7 @@ use lattice_api::{
 use lattice_protocol::{Entry, ValidatorId};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
+use tokio::time::{Instant, sleep};
 
 /// A signer that has fewer under way may take a spare place. The one before may yet have to end.
 const MODEST: usize = 2;
@@ -91,10 +93,21 @@ impl Places {
             ErrorCode::Busy.because("this follower is forwarding too many requests of this kind")
         })?;
         let kept = place.clone();
+        let least = if matches!(errand, Errand::Bytes) { LEAST_FETCH } else { LEAST_FORWARDING };
         tokio::spawn(async move {
-            tokio::time::sleep(LEAST_FORWARDING).await;
+            sleep(least).await;
             drop(kept);
         });
         Ok(place)
+    }
+
+    pub async fn await_for_bytes(&self, client: Peer) -> Result<Place, ErrorBody> {
+        let deadline = Instant::now() + PLACE_PATIENCE;
+        loop {
+            match self.take(client, Errand::Bytes) {
+                Err(_) if Instant::now() < deadline => sleep(LEAST_FETCH / 4).await,
+                taken => return taken,
+            }
+        }
     }
 }

@@ -33,6 +33,10 @@ pub const DETOUR_AFTER: Duration = Duration::from_secs(1);
 /// Each forwarded request keeps its place this long at least. That bounds their rate, so clients
 /// cannot use up the points that the follower has at an upstream.
 pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);
+/// The same for a block's bytes, which have points of their own.
+pub const LEAST_FETCH: Duration = Duration::from_millis(40);
+/// For how long a request for bytes waits for a place. A reader that goes through blocks in turn is quicker than that rate.
+pub const PLACE_PATIENCE: Duration = Duration::from_secs(1);
 pub const SCRUBS_APART: Duration = Duration::from_secs(1);
 pub const FLUSHES_APART: Duration = Duration::from_secs(30);
 /// Between two searches for verdicts that no upstream had.

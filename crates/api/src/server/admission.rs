@@ -39,6 +39,8 @@ pub struct Admission {
     health_points: DefaultKeyedRateLimiter<Peer>,
     /// So may a witness.
     proof_points: DefaultKeyedRateLimiter<Peer>,
+    /// A follower's readers must not use up the points with which it follows.
+    bytes_points: DefaultKeyedRateLimiter<Peer>,
     requests: AtomicU32,
     light: Turns,
     lookup: Turns,
@@ -124,6 +126,7 @@ impl Admission {
             points: RateLimiter::keyed(quota),
             health_points: RateLimiter::keyed(quota),
             proof_points: RateLimiter::keyed(quota),
+            bytes_points: RateLimiter::keyed(quota),
             proof: Turns::default(),
             checker: BulkReader::default(),
             requests: AtomicU32::new(0),
@@ -143,6 +146,7 @@ impl Admission {
             self.points.retain_recent();
             self.health_points.retain_recent();
             self.proof_points.retain_recent();
+            self.bytes_points.retain_recent();
             self.proof.sweep();
             self.light.sweep();
             self.lookup.sweep();
@@ -152,6 +156,7 @@ impl Admission {
         let account = match path {
             "/health" | "/live" => &self.health_points,
             "/v1/proofs" => &self.proof_points,
+            _ if BlockPart::is_in(path) => &self.bytes_points,
             _ => &self.points,
         };
         let Ok(Ok(())) = account.check_key_n(&peer, points(cost)) else {

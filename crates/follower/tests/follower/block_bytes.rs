@@ -72,6 +72,17 @@ async fn one_upstream_can_neither_forge_bytes_nor_say_that_they_are_gone() {
 }
 
 #[tokio::test]
+async fn a_reader_that_asks_without_a_pause_is_never_turned_away() {
+    let (validator, follower) = behind([Ok("true"); 2]).await;
+    for _ in 0..10 {
+        validator.grow(&[]);
+        for _ in 0..40 {
+            assert_eq!(follower.client.block_bytes(0, 0, BlockPart::Data).await.unwrap(), "true");
+        }
+    }
+}
+
+#[tokio::test]
 async fn only_the_bytes_that_a_signed_block_names_are_passed_on() {
     let (_validator, follower) = behind([Ok(""); 2]).await;
     let send = async |key, body: &'static str| {
