@@ -52,10 +52,22 @@ wait for a disk or be stopped. So a try that sleeps for the limit is now repeate
 compiler therefore parks its blocks, where it used to have them rejected. Treating the second such try as final, like a second crash, would have kept that, but
 a stall of 20 s would again have given wrong verdicts.
 
+**Prepared code is not enough.** At first a validator that had a code prepared did not want its bytes. The tester let `data_kept` pass, and sent the next block without its code. It was accepted with
+that code held by no one, so a wiped validator could never run the shard again, and one false objection then got a good block rejected. A lane now runs a block only while its node keeps the code's bytes.
+Otherwise the block parks, and its receipt asks the producer for them.
+
 **Equal code is prepared once.** The same tester gave 20 shards one runtime and restarted the nodes on a new program. Each shard's was compiled anew, and the last block
 waited 65 s. `prepare` is told nothing but the code, so a success now serves every shard that wants equal code, and no second try begins beside one in the foreground.
 Failures are still not shared, since a limit depends on the need. Distinct codes remain as K80. Preparing them as the node starts would gain little, since the 65 s are all CPU and
 a switch takes no pause. The real remedy is for the staged program to prepare them before the switch, which we have not built.
+
+## Two finds at a follower
+
+The tester's reader, going through blocks in turn, got 503 on 90 of 172: each of a follower's 16 places was held for 250 ms, so that readers could not use up its points at a
+validator. Shortening that alone would have let them. So bytes now have points of their own there, a place is held for 40 ms, and a request waits up to a second for one. That allows 400 a second from
+a near upstream. From one that is 200 ms away it is still 80, since the follower has no more connections to spare.
+
+A follower also read a body over `longest_data` before an upstream refused it. That stays, and only the docs were corrected. The follower's index of handovers does not hold that rule, and it is a stored format. The body must be signed for, and has 32 MiB at most.
 
 ## Scenarios
 

@@ -40,6 +40,14 @@ impl Holdings {
         std::mem::replace(&mut self.wants, wants) != self.wants
     }
 
+    /// Lets go of bytes whose file has been lost, so that they are fetched and kept again. Says whether there were any.
+    pub fn forget_unkept(&mut self, supply: &dyn Supply) -> bool {
+        let is_lost = |&(shard, content): &Key, item: &mut Item| {
+            matches!(item, Item::Held(_)) && !supply.keeps(shard, &content)
+        };
+        self.items.extract_if(.., is_lost).count() > 0
+    }
+
     /// Only bytes that have come take room, so those that a producer withholds keep no others out.
     pub fn advance(&mut self, supply: &dyn Supply, waker: &Waker) {
         let (mut earlier, mut held) = (std::mem::take(&mut self.items), 0);
@@ -84,6 +92,10 @@ mod tests {
     impl Supply for Full {
         fn fetch(&self, want: &Want) -> Fetch {
             Box::pin(std::future::ready(Some(vec![want.block.shard as u8; 100].into())))
+        }
+
+        fn keeps(&self, _: u16, _: &Content) -> bool {
+            true
         }
     }
 

@@ -68,11 +68,14 @@ impl Larder {
 
     /// Asks for the bytes that `agenda` needs, and takes out the duties that are not worth theirs.
     pub fn follow(&self, ledger: &Ledger, agenda: &mut Agenda, workshop: Option<&Workshop>) {
-        let lacks_code = |shard, code: &_| workshop.is_some_and(|it| it.lacks(shard, code));
+        let lacks_code = |shard, code: &_| {
+            workshop.is_some_and(|it| it.lacks(shard, code) || !self.keeps(shard, code))
+        };
         let (now_us, state) = (self.0.bell.now_us(), &mut *self.state());
+        let has_lost_some = state.holdings.forget_unkept(&*self.0.supply);
         let has = |shard, content: &_| state.holdings.has_come(shard, content);
         let wants = state.stock.follow(ledger, agenda, has, lacks_code, now_us);
-        if state.holdings.want(wants) {
+        if state.holdings.want(wants) || has_lost_some {
             self.advance(state, now_us);
             // The agenda may be the same as before, and bytes may have come at once.
             (self.0.bell.wake)();
@@ -87,6 +90,10 @@ impl Larder {
 
     pub(crate) fn has(&self, shard: u16, content: &Content) -> bool {
         self.state().holdings.get(shard, content).is_some()
+    }
+
+    pub(crate) fn keeps(&self, shard: u16, content: &Content) -> bool {
+        self.0.supply.keeps(shard, content)
     }
 
     pub(crate) fn copy(&self, shard: u16, content: &Content) -> io::Result<Sealed> {

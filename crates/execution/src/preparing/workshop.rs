@@ -67,14 +67,19 @@ impl Workshop {
         // The larder asks the workshop under its own lock.
         let has_code = |want: &Want| larder.has(want.key.shard, &want.key.code);
         let here = BTreeSet::from_iter(wants.iter().filter(|it| has_code(it)).map(|it| it.key));
+        // Prepared code outlives its bytes. If it were run without them, no one else might ever get them.
+        let keys = wants.iter().map(|want| want.key);
+        let kept = BTreeSet::from_iter(keys.filter(|key| larder.keeps(key.shard, &key.code)));
         here.iter().for_each(|&key| self.adopt_twin(key));
         let (now_us, mut state) = (self.now_us(), self.state());
         let State { schedule, shelf, .. } = &mut *state;
         let (mut stored, mut unknown) = (Vec::new(), Vec::new());
         let standing = |want: &Want| {
             match (shelf.get(&want.key), schedule.failure(want, now_us)) {
-                (Some(Item::Ready(prepared)), _) => return Standing::Ready(prepared.clone()),
-                (Some(Item::Loading), _) => {}
+                (Some(Item::Ready(prepared)), _) if kept.contains(&want.key) => {
+                    return Standing::Ready(prepared.clone());
+                }
+                (Some(Item::Ready(_) | Item::Loading), _) => {}
                 (Some(item @ Item::Stored), _) => {
                     *item = Item::Loading;
                     stored.push(want.key);

@@ -14,6 +14,7 @@ struct State {
     stored: BTreeMap<Content, Bytes>,
     waiting: Vec<(Want, oneshot::Sender<Bytes>)>,
     fetches: usize,
+    unreadable: Vec<Content>,
 }
 
 impl Steered {
@@ -31,6 +32,12 @@ impl Steered {
         self.0.lock().unwrap().stored.remove(&Content::of(bytes).unwrap());
     }
 
+    /// It says that it keeps them, and no fetch gives them. So only a prepared copy can serve.
+    pub fn lock_away(&self, bytes: &[u8]) {
+        self.lose(bytes);
+        self.0.lock().unwrap().unreadable.extend(Content::of(bytes));
+    }
+
     /// The fetches that have neither ended nor been cancelled.
     pub fn under_way(&self) -> Vec<Want> {
         let state = self.0.lock().unwrap();
@@ -43,6 +50,11 @@ impl Steered {
 }
 
 impl Supply for Steered {
+    fn keeps(&self, _: u16, content: &Content) -> bool {
+        let state = self.0.lock().unwrap();
+        state.stored.contains_key(content) || state.unreadable.contains(content)
+    }
+
     fn fetch(&self, want: &Want) -> Fetch {
         let ((waiter, bytes), mut state) = (oneshot::channel(), self.0.lock().unwrap());
         state.fetches += 1;

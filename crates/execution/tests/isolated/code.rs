@@ -207,13 +207,26 @@ pub fn prepared_code_serves_later_blocks_and_starts_but_no_other_release_or_shar
         [(0, 0), (0, 1), (1, 0)].map(|(shard, slot)| validator.duty(shard, slot, "code"));
     validator.assert_valid(first);
     validator.stored(1);
-    validator.supply.lose(b"code");
+    validator.supply.lock_away(b"code");
     validator.assert_valid(second);
     let mut validator = Validator::at(validator.home, "1.0");
+    validator.supply.lock_away(b"code");
     validator.assert_valid(first);
     assert_eq!(validator.next(&[foreign], 20), Output::Pass(foreign.reference, PassCause::NoData));
     let mut validator = Validator::at(validator.home, "1.1");
+    validator.supply.lock_away(b"code");
     assert_eq!(validator.next(&[first], 20), Output::Pass(first.reference, PassCause::NoData));
+}
+
+pub fn prepared_code_is_run_only_while_its_bytes_are_kept_for_others() {
+    let mut validator = Validator::new();
+    let [first, second] = [0, 1].map(|slot| validator.duty(0, slot, "code"));
+    validator.assert_valid(first);
+    validator.supply.lose(b"code");
+    assert_eq!(validator.next(&[second], 20), Output::Pass(second.reference, PassCause::NoData));
+    assert_eq!(validator.supply.under_way().len(), 1);
+    validator.supply.give("code");
+    validator.assert_valid(second);
 }
 
 pub fn equal_code_is_prepared_once_for_all_shards_and_kept_for_each() {
@@ -227,6 +240,7 @@ pub fn equal_code_is_prepared_once_for_all_shards_and_kept_for_each() {
     assert!(began.elapsed() < Duration::from_millis(19 * 500));
     validator.stored(20);
     let mut validator = Validator::at(validator.home, "1.0");
+    validator.supply.lock_away(b"500ms");
     validator.assert_valid(duties[19]);
 }
 

@@ -2,10 +2,10 @@
 
 use super::Node;
 use crate::{NodeError, keeping::Sweeper};
-use lattice_carrier::{Carrier, Key, Log, Porter, Purpose};
+use lattice_carrier::{Carrier, Folder, Key, Log, Porter, Purpose};
 use lattice_execution::{Fetch, Supply, Want};
 use lattice_ledger::{Ledger, OpenBlock};
-use lattice_protocol::{Digest, ValidatorId};
+use lattice_protocol::{Content, Digest, ValidatorId};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::time::Instant;
 
@@ -23,9 +23,13 @@ impl Carrying {
     }
 }
 
-pub struct LanesSupply(pub Carrier);
+pub struct LanesSupply(pub Carrier, pub Arc<dyn Folder>);
 
 impl Supply for LanesSupply {
+    fn keeps(&self, shard: u16, &content: &Content) -> bool {
+        self.1.has(&Key { shard, content })
+    }
+
     fn fetch(&self, want: &Want) -> Fetch {
         Box::pin(self.0.fetch(Key { shard: want.block.shard, content: want.content }, Purpose::Run))
     }

@@ -5,6 +5,7 @@ use crate::{
     trace::{Mark, Trace},
 };
 use lattice_execution::{Fetch, Supply, Want};
+use lattice_protocol::Content;
 use std::{
     future::poll_fn,
     sync::{Arc, Mutex},
@@ -32,6 +33,10 @@ impl Wake for Stamp {
 }
 
 impl<C: Clock> Supply for TimedSupply<C> {
+    fn keeps(&self, shard: u16, content: &Content) -> bool {
+        self.supply.keeps(shard, content)
+    }
+
     fn fetch(&self, want: &Want) -> Fetch {
         let (mut fetch, trace) = (self.supply.fetch(want), self.trace.clone());
         let (block, woken) = ([(want.block.shard, want.block.slot)], Arc::<Mutex<_>>::default());
