@@ -56,6 +56,7 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Reports carry Ed25519 signatures that are checked in batches, and only votes use BLS | [signatures](signatures.md), [aggregation](aggregation.md), [budget-of-a-node](budget-of-a-node.md) |
 | A validator's vouches share one signature, and a leader has two views | [sheets](sheets.md), [cost-of-a-vouch](cost-of-a-vouch.md), [terms-of-two-views](terms-of-two-views.md) |
 | A quarter of the voters rest in each view | [spare-voters](spare-voters.md), [spares-and-long-batches](spares-and-long-batches.md) |
+| Blocks' data travels in plain parts, through three keepers each | [carrying-the-data](carrying-the-data.md), [the-transport-for-data](the-transport-for-data.md) |
 | Long proposals travel in coded pieces | [coded-proposals](coded-proposals.md) |
 | The link is the project's own, on UDP, with detours around cuts | [detours](detours.md), [link-repair](link-repair.md) |
 | A node finds its uplink's rate, and history takes the room that is left | [pacing](pacing.md), [room-for-history](room-for-history.md) |

@@ -94,7 +94,7 @@ With both changes all three runs were recovering by their end, the worst from a 
 
 ## What is left
 
-- The door knows each shard's quota, but not what the lines carry. Quotas that add up to more than the lines can fetch make verdicts late, and no 503 says so.
+- The door knows each shard's quota, but not what the lines carry. Quotas that add up to more than the lines can fetch make verdicts late. The one such run raised the alarm `overloaded`, and had waits of 134 s.
 - A thin line wastes much. At 4 Mbit/s, 16 copies moved where 8 were needed, and the first block took 23 s, since the link begins at 95 Mbit/s.
 - Requests are paced at the uplink's rate, so a faster downlink is not used.
 - The link tags each datagram alone, which BLAKE3 does poorly at 1,232 bytes. Tagging a burst's datagrams side by side might save a quarter of the cost.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10 · Kind: decision · Crate: link · Status: stands
 
-This entry chooses a transport. Lattice carries no data yet, and the statement's `data` part stays refused.
+This entry chooses a transport. [What was then built](carrying-the-data.md) uses the link, but has spare datagrams in place of coded shares.
 
 ## The question
 
