@@ -97,5 +97,7 @@ file's sync, its renaming and the folder's sync before the receipt. Power cuts a
 - Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
   Now each shard leaves free a third of what it holds, as a switch shares its buffers. Many large shards together can still leave little.
 - Nothing checks that a validator still holds what it must, and a damaged file is not fetched again unless a block needs it. A block that only liars ran has no honest holder, but such a block's verdict is wrong anyway.
+- A wiped node does not get its files back (K81). The tester wiped four nodes in turn, as the runbook allowed, and lost a block's data. An undisputed verdict does not say who ran its
+  block, so the node cannot know what it had. It could fetch a share by lot, such as 35 in `n` of the accepted blocks in their time, and be unhealthy until then. That was not built.
 - Newcomers are not handed what leavers keep, so a block that only leavers ran depends on their running on as they are told.
 - A validator that reads a block late, after its verdict, keeps its bytes for only two minutes.

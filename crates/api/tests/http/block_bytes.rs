@@ -1,7 +1,7 @@
 //! Blocks that come with their bytes, and clients that ask for those.
 
 use crate::{
-    lagging::{await_all_in_force, petition, rotation_of_3},
+    lagging::{await_all_in_force, petition, replace_producer, rotation_of_3},
     network::{Network, SEED, eventually, reading},
 };
 use axum::body::Bytes;
@@ -79,13 +79,30 @@ async fn a_node_that_has_lost_its_seat_still_serves_what_it_holds() {
 }
 
 #[tokio::test]
-async fn bytes_may_follow_their_block() {
+#[should_panic(expected = "it has lost its copy")]
+async fn known_issue_k81_a_wiped_node_holds_its_bytes_again_once_it_is_ready() {
+    let (mut network, data) = (Network::ready().await, bytes(50_000, 0));
+    let block = sign(&network, (0, 1), &data, &[]);
+    let send = |member| network.client(member).submit_block_with(&block, Some(data.clone()), None);
+    let (first, second) = tokio::join!(send(2), send(3));
+    assert!(first.is_ok() && second.is_ok() && held(&network, 3) == 1);
+    accept(&network, &block, 3).await;
+    network.start_afresh(3).await;
+    network.verdict(3, block.message.reference()).await;
+    assert!(held(&network, 3) == 1, "it has lost its copy");
+}
+
+#[tokio::test]
+async fn bytes_may_follow_their_block_even_under_a_key_that_has_since_been_replaced() {
     let (network, data) = (Network::ready().await, bytes(50_000, 0));
     let block = sign(&network, (0, 1), &data, &[]);
     tokio::select! {
         () = async { loop { _ = network.client(0).submit_block(&block).await } } => {}
         _ = network.order(block.message.reference()) => {}
     }
+    replace_producer(&network).await;
+    await_all_in_force(&network).await;
+    eventually(async || (network.client(1).status().await.ok()?.era == 1).then_some(())).await;
     let (receipt, served) = tokio::join!(
         network.client(1).submit_block_with(&block, Some(data.clone()), None),
         eventually(async || network.client(3).block_bytes(0, 1, BlockPart::Data).await.ok())
@@ -138,6 +155,8 @@ async fn on_a_short_disk_the_largest_shard_runs_out_first() {
     };
     let taken = (0..200).take_while(|&nth| write(0, nth)).count();
     assert!((70..90).contains(&taken) && write(1, 0), "{taken}");
+    let needed = member.handle.archive().blocks().needed_free_bytes(100_000_000_000);
+    assert!(needed > 2_000_000_000, "the node's warning goes by {needed}");
 }
 
 #[tokio::test]

@@ -77,7 +77,7 @@ fn new_producer(nth: u16) -> Change {
 }
 
 /// Gives shard 0 to newcomer 0, by validator 1's first motion.
-async fn replace_producer(network: &Network) -> Petition {
+pub async fn replace_producer(network: &Network) -> Petition {
     let (motion, signed) = motion(network, 1, 0, new_producer(0));
     for step in [signed.clone(), approval(network, 0, &motion), approval(network, 2, &motion)] {
         let first_answer = network.client(0).petition(&step).await.unwrap().status;
