@@ -88,7 +88,7 @@ async fn known_issue_k81_a_wiped_node_holds_its_bytes_again_once_it_is_ready() {
     assert!(first.is_ok() && second.is_ok() && held(&network, 3) == 1);
     accept(&network, &block, 3).await;
     network.start_afresh(3).await;
-    network.verdict(3, block.message.reference()).await;
+    eventually(async || network.client(3).verdict(0, 1).await.ok()?).await;
     assert!(held(&network, 3) == 1, "it has lost its copy");
 }
 
