@@ -88,7 +88,13 @@ async fn known_issue_k81_a_wiped_node_holds_its_bytes_again_once_it_is_ready() {
     assert!(first.is_ok() && second.is_ok() && held(&network, 3) == 1);
     accept(&network, &block, 3).await;
     network.start_afresh(3).await;
-    eventually(async || network.client(3).verdict(0, 1).await.ok()?).await;
+    // It has taken 80 s on a busy machine, which is too near the limit of `eventually`.
+    let caught_up = async {
+        while !matches!(network.client(3).verdict(0, 1).await, Ok(Some(_))) {
+            tokio::time::sleep(lattice_api::client::RETRY_GAP).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(600), caught_up).await.unwrap();
     assert!(held(&network, 3) == 1, "it has lost its copy");
 }
 
