@@ -94,10 +94,27 @@ class VectorTest(unittest.TestCase):
             with self.assertRaises(client.ProofError):
                 client.verify_heads(genesis, linked["heads"] | {"heads": heads})
 
-    def test_a_block_names_its_code(self) -> None:
+    def test_a_networks_id_covers_its_rules_for_data(self) -> None:
+        vector = VECTORS["data_rules"]
+        genesis = VECTORS["genesis"] | {"data": vector["data"]}
+        self.assertEqual(client.network_id(genesis).hex(), vector["network"])
+
+    def test_data_is_sent_again_only_if_the_node_lacks_it(self) -> None:
+        pending = {"status": "pending"}
+        answers = [None, pending, pending | {"lacks_bytes": True}, {"status": "repeat"}]
+        with (
+            mock.patch("client.request", side_effect=[*answers, VECTORS["verdict"]]) as request,
+            mock.patch("time.sleep"),
+        ):
+            client.await_verdict("", VECTORS["block"]["json"], 0, b"data")
+        sent = [call.args[2] for call in request.call_args_list[:4]]
+        self.assertEqual(sent, [b"data", b"data", b"", b"data"])
+
+    def test_a_block_names_its_data_and_code(self) -> None:
         vector = VECTORS["with_code"]
         block, statement = vector["json"]["message"], bytes.fromhex(vector["statement"])
         self.assertEqual(client.content_of(bytes(range(251)) * 200), block["code"])
+        self.assertEqual(client.content_of(b"data"), block["data"])
         self.assertEqual(client.block_statement(block), statement)
         verdict = {"extension": f"00{statement.hex()}", "digest": client.sha256(statement).hex()}
         self.assertEqual(client.block_of(verdict), block)
@@ -213,7 +230,7 @@ class ProxyTest(unittest.TestCase):
     def wait_through(self, backends: int, sound: int, lost_s: float, away_s: float = 0) -> float:
         turns, is_logged, now = itertools.cycle(range(backends)), False, 0.0
 
-        def request(_url: str, body: client.Json | None = None) -> client.Json | None:
+        def request(_url: str, body: client.Json | None = None, *_: bytes) -> client.Json | None:
             nonlocal is_logged, now
             if next(turns) != sound or now < away_s:
                 now += lost_s
@@ -247,7 +264,9 @@ class ProxyTest(unittest.TestCase):
 
     def test_a_node_that_takes_no_blocks_still_gives_its_verdict(self) -> None:
         with (
-            mock.patch("client.request", lambda _, body=None: None if body else VECTORS["verdict"]),
+            mock.patch(
+                "client.request", lambda _, body=None, *_data: None if body else VECTORS["verdict"]
+            ),
             mock.patch("time.sleep"),
             mock.patch("time.monotonic", side_effect=itertools.count()),
         ):

@@ -7,12 +7,13 @@ use crate::{
 };
 use anyhow::{Context, anyhow, bail, ensure};
 use lattice_execution::{
-    Clock, Executor, Input, LocalError, RunState, Speed, answer_once, ask_once,
+    Clock, Enclosed, Executor, Input, LocalError, RunState, Sealed, Speed, answer_once, ask_once,
 };
 use lattice_protocol::{Content, Digest, Manifest, Secret};
 use serde::{Deserialize, Serialize};
 use std::{
-    path::Path,
+    fs,
+    path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -36,6 +37,8 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 pub struct Draft {
     pub block: Manifest,
+    #[serde(skip)]
+    pub enclosed: Enclosed,
     /// The time that its units are to take.
     pub work: Option<Duration>,
     /// For how long its result is to be sought.
@@ -45,8 +48,11 @@ pub struct Draft {
 impl Args {
     /// `None` in the command's own process.
     pub fn serve<E: Executor>(&self, executor: impl Fn() -> E) -> Option<anyhow::Result<ExitCode>> {
-        let complete =
-            |draft: Draft| Ok(draft.complete(executor()).map_err(|error| format!("{error:.1000}")));
+        let complete = |draft, enclosed| {
+            Ok(Draft { enclosed, ..draft }
+                .complete(executor())
+                .map_err(|error| format!("{error:.1000}")))
+        };
         self.worker.serve(&executor, |confinement| answer_once::<E, _, _>(confinement, complete))
     }
 
@@ -69,7 +75,7 @@ impl Args {
         }
         let (private, secrets) = (KeyFiles::beside(key).real_paths(), std::slice::from_ref(secret));
         let terms = Terms::new::<E>(Placement::Worker, false, private, secrets)?;
-        let answer: Result<_, String> = ask_once(terms.once(WARNINGS), &draft)
+        let answer: Result<_, String> = ask_once(terms.once(WARNINGS), &draft, &draft.enclosed)
             .map_err(|cause| anyhow!("{}. Or give --result, or --unconfined", failed(cause)))?;
         answer.map_err(anyhow::Error::msg)
     }
@@ -77,8 +83,9 @@ impl Args {
 
 impl Draft {
     fn complete<E: Executor>(self, mut executor: E) -> anyhow::Result<Manifest> {
-        let (mut block, input) =
-            (self.block, Input::prepared_here::<E>(self.block).map_err(failed)?);
+        let (mut block, [data, code]) =
+            (self.block, self.enclosed.each_ref().map(Option::as_deref));
+        let input = Input::prepared_here::<E>(block, data, code).map_err(failed)?;
         if let Some(work) = self.work {
             block.units = speed(&mut executor, &input)?.units(work);
         }
@@ -89,10 +96,21 @@ impl Draft {
     }
 }
 
-/// How a block's statement names the code in this file.
-pub fn name_code(file: &Path) -> anyhow::Result<Content> {
-    let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Content::of(&bytes).with_context(|| format!("{} is empty, or has over 4 GiB", file.display()))
+/// Reads a block's data and code. A worker has its parent's arguments, so only the parent may call it.
+pub fn read_files(files: [&Option<PathBuf>; 2]) -> anyhow::Result<Enclosed> {
+    let read = |file: &PathBuf| {
+        let bytes = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+        ensure!(Content::of(&bytes).is_some(), "{} is empty, or has over 4 GiB", file.display());
+        Ok(Sealed::copy_of(&bytes)?)
+    };
+    let [data, code] = files.map(|file| file.as_ref().map(read).transpose());
+    Ok([data?, code?])
+}
+
+/// `block`, with these as its data and code.
+pub fn naming(block: Manifest, enclosed: &Enclosed) -> Manifest {
+    let [data, code] = enclosed.each_ref().map(|it| it.as_deref().and_then(Content::of));
+    Manifest { data, code, ..block }
 }
 
 struct Trial<'a, E: Executor> {

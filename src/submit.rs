@@ -1,7 +1,9 @@
 use crate::{
-    evidence, exit, genesis, key_files,
+    evidence,
+    exit::{self, Unavailable},
+    genesis, key_files,
     output::{Output, describe},
-    producing::{self, Draft, name_code},
+    producing::{self, Draft, naming, read_files},
     remote::{self, Remote, await_news, await_node, by_deadline, check_network, persist, repeat},
 };
 use anyhow::{Context, anyhow, ensure};
@@ -9,10 +11,10 @@ use lattice_api::{
     client::{Client, ClientError},
     wire::{ErrorCode, Outcome, Progress, ProvedVerdict, WaitsFor},
 };
-use lattice_execution::Executor;
+use lattice_execution::{Enclosed, Executor, Sealed};
 use lattice_protocol::{
-    Block, Change, Committee, Content, Decision, Digest, HexBytes, Manifest, Parent, Reason,
-    Secret, Signed, Succession,
+    Block, Change, Committee, Decision, Digest, HexBytes, Manifest, Parent, Reason, Secret, Signed,
+    Succession,
 };
 use lattice_wording::{parse_period, tell};
 use serde::Serialize;
@@ -56,9 +58,15 @@ pub struct Args {
     /// In a shard that has a head, the block that it follows: SLOT:DIGEST:RESULT, or only a RESULT for slot 0
     #[arg(long)]
     parent: Option<Parent>,
-    /// A copy of the code that the block names. Validators must be able to find it
-    #[arg(long, value_name = "FILE", value_parser = |file: &str| name_code(file.as_ref()).map_err(|it| format!("{it:#}")))]
-    code: Option<Content>,
+    /// The block's data, which is sent with it
+    #[arg(long, value_name = "FILE")]
+    data: Option<PathBuf>,
+    /// The code that the block names, which is sent with it
+    #[arg(long, value_name = "FILE")]
+    code: Option<PathBuf>,
+    /// The bytes of those two.
+    #[arg(skip)]
+    enclosed: Enclosed,
     /// Return once the block is sure to get a verdict, without that verdict
     #[arg(long)]
     no_wait: bool,
@@ -86,11 +94,12 @@ enum Answer {
     Decided(Box<ProvedVerdict>),
 }
 
-pub fn run<E: Executor>(args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
+pub fn run<E: Executor>(mut args: Args, executor: impl Fn() -> E) -> anyhow::Result<ExitCode> {
     if let Some(served) = args.producing.serve(&executor) {
         return served;
     }
     args.producing.configure::<E>()?;
+    args.enclosed = read_files([&args.data, &args.code])?;
     let (mut succession, secret) =
         (genesis::succession(&args.genesis)?, key_files::read_secret(&args.key)?);
     args.learn_shards(&mut succession, &secret)?;
@@ -150,10 +159,20 @@ fn submit(
     let committee = succession.current();
     let (units, time) = (block.message.units, humantime::format_duration(args.timeout));
     let late = format!("nothing was final in {time}; to try again, give --units {units}");
+    let awaited = Cell::new(None);
     let answer = args.ask_in_time(&late, async |client| {
         await_node(client).await?;
         check_network(client, committee).await?;
-        Ok(follow(client, block, args.no_wait).await?)
+        Ok(follow(client, block, args, &awaited).await?)
+    });
+    let answer = answer.map_err(|mut error| {
+        if let Some((Unavailable(said), awaited)) = error.downcast_mut().zip(awaited.get()) {
+            *said += &format!(
+                "\nThe node last said that the block {}.",
+                describe_wait(awaited, &block.message)
+            );
+        }
+        error
     })?;
     let mut is_rejected = false;
     if let Answer::Decided(proved) = &answer {
@@ -286,11 +305,16 @@ impl Args {
         let (salt, result) = (self.salt.unwrap_or(place), self.result.unwrap_or_default());
         let block = Manifest {
             parent: self.parent,
-            code: self.code,
             ..Block { shard, slot, units: self.units, salt, result }.into()
         };
+        let (block, enclosed) = (naming(block, &self.enclosed), self.enclosed.clone());
         let limit = self.timeout.max(Duration::from_micros(committee.rules().check_limit_us));
-        Draft { block, work: self.work, result_within: self.result.is_none().then_some(limit) }
+        Draft {
+            block,
+            enclosed,
+            work: self.work,
+            result_within: self.result.is_none().then_some(limit),
+        }
     }
 }
 
@@ -312,14 +336,36 @@ fn shards_ever_of(succession: &Succession, secret: &Secret) -> Vec<u16> {
     BTreeSet::from_iter(shards.chain(shards_of(succession.first(), secret))).into_iter().collect()
 }
 
+fn describe_wait(awaited: WaitsFor, block: &Manifest) -> String {
+    match awaited {
+        WaitsFor::Data => {
+            "is in the log, and waits until validators get its data and run it".into()
+        }
+        WaitsFor::Parent => format!(
+            "waits for its parent in slot {}, which is not in the log or has no verdict",
+            block.parent.map_or(0, |it| it.slot)
+        ),
+        WaitsFor::Proof => "is in the log by its upstreams' word, and waits for its verdict".into(),
+    }
+}
+
+/// `awaited` gets what the last receipt said that the block waits for.
 async fn follow(
     client: &Client,
     block: &Signed<Manifest>,
-    no_wait: bool,
+    args: &Args,
+    awaited: &Cell<Option<WaitsFor>>,
 ) -> Result<Answer, ClientError> {
     let (Manifest { shard, slot, .. }, has_told) = (block.message, Cell::new(false));
+    let lacks_bytes = Cell::new(true);
     let submit = async || {
-        let receipt = client.submit_block(block).await?;
+        let unsent = |it: &Option<Sealed>| {
+            it.as_ref().filter(|_| lacks_bytes.get()).map(|it| it.to_vec().into())
+        };
+        let [data, code] = args.enclosed.each_ref().map(unsent);
+        let receipt = client.submit_block_with(block, data, code).await?;
+        lacks_bytes.set(receipt.lacks_bytes);
+        awaited.set(receipt.waits_for);
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
             && !has_told.get()
@@ -329,10 +375,16 @@ async fn follow(
             tell!("{summary}");
             has_told.set(true);
         }
+        // A follower is about to have the verdict, and holds a question for it until its next height.
+        if receipt.waits_for == Some(WaitsFor::Proof)
+            && let Ok(Some(proved)) = client.verdict(shard, slot).await
+        {
+            return Ok((proved.verdict.block() == receipt.block).then_some(()));
+        }
         Ok((receipt.status != Outcome::Pending).then_some(()))
     };
     repeat(ClientError::is_transient, submit).await?;
-    if no_wait {
+    if args.no_wait {
         return Ok(Answer::Logged(block.message.into()));
     }
     let verdict = repeat(ClientError::is_transient, async || client.verdict(shard, slot).await);

@@ -11,6 +11,8 @@ pub struct Reply {
     own: Hint,
     hint: Option<Hint>,
     pub waits_for: Option<WaitsFor>,
+    #[serde(default)]
+    pub lacks_bytes: bool,
 }
 
 impl Reply {
@@ -22,7 +24,7 @@ impl Reply {
 
 impl From<Hint> for Reply {
     fn from(own: Hint) -> Self {
-        Self { own, hint: None, waits_for: None }
+        Self { own, hint: None, waits_for: None, lacks_bytes: false }
     }
 }
 
@@ -38,9 +40,10 @@ pub fn unanswered() -> ErrorBody {
 
 /// Other failures are about the upstream, which may have taken the request all the same.
 pub fn refusal<T>(answer: &Result<T, Failure>) -> Option<&ErrorBody> {
-    use ErrorCode::{BadSignature, Busy, Refused, SlotTaken, UnknownBlock};
+    use ErrorCode::{BadSignature, Busy, Refused, SlotTaken, TooLarge, UnknownBlock};
     let Err(Failure::Refused(it)) = answer else { return None };
-    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | UnknownBlock).then_some(it)
+    matches!(it.code, BadSignature | Busy | Refused | SlotTaken | TooLarge | UnknownBlock)
+        .then_some(it)
 }
 
 /// The error that every upstream gave.

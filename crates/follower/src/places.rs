@@ -1,9 +1,10 @@
 //! Bounds the requests that are under way for clients, and so their rate.
 //!
-//! A validator gives one address 384 connections and 2,000 points a second. These take up to 336
-//! and 1,344, which leaves the rest for the follower's polls, proofs and questions.
+//! A validator gives one address 384 connections and 2,000 points a second. These take up to 352
+//! and 1,600, which leaves the rest for the follower's polls, proofs and questions. Blocks' bytes have
+//! 2,000 further points, of which they take 1,600 too.
 
-use crate::timers::LEAST_FORWARDING;
+use crate::timers::{LEAST_FETCH, LEAST_FORWARDING, PLACE_PATIENCE};
 use lattice_api::{
     Lease, Leases, Peer,
     limits::Allowance,
@@ -12,6 +13,7 @@ use lattice_api::{
 use lattice_protocol::{Entry, ValidatorId};
 use parking_lot::Mutex;
 use std::{collections::HashMap, sync::Arc};
+use tokio::time::{Instant, sleep};
 
 /// A signer that has fewer under way may take a spare place. The one before may yet have to end.
 const MODEST: usize = 2;
@@ -25,6 +27,8 @@ pub enum Errand {
     Petition,
     /// A question, or something whose key is former, coming or false. Only a validator can tell which.
     Unsigned,
+    /// A request for a block's data or code.
+    Bytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,14 +60,15 @@ pub struct Places {
     spare: Leases,
     petitions: Leases,
     unsigned: Leases,
+    bytes: Leases,
     signers: Mutex<HashMap<Signer, Token>>,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        let [entries, spare, petitions, unsigned] = [224, 48, 32, 32]
+        let [entries, spare, petitions, unsigned, bytes] = [224, 48, 32, 32, 16]
             .map(|capacity| Leases::new(Allowance { capacity, reserved_share: 4 }));
-        Self { entries, spare, petitions, unsigned, signers: Mutex::default() }
+        Self { entries, spare, petitions, unsigned, bytes, signers: Mutex::default() }
     }
 }
 
@@ -72,6 +77,7 @@ impl Places {
         match errand {
             Errand::Petition => Some((self.petitions.lease(client, 1)?, None)),
             Errand::Unsigned => Some((self.unsigned.lease(client, 1)?, None)),
+            Errand::Bytes => Some((self.bytes.lease(client, 1)?, None)),
             Errand::Entry(signer) => {
                 let mut signers = self.signers.lock();
                 let token = signers.entry(signer).or_default();
@@ -87,10 +93,21 @@ impl Places {
             ErrorCode::Busy.because("this follower is forwarding too many requests of this kind")
         })?;
         let kept = place.clone();
+        let least = if matches!(errand, Errand::Bytes) { LEAST_FETCH } else { LEAST_FORWARDING };
         tokio::spawn(async move {
-            tokio::time::sleep(LEAST_FORWARDING).await;
+            sleep(least).await;
             drop(kept);
         });
         Ok(place)
+    }
+
+    pub async fn await_for_bytes(&self, client: Peer) -> Result<Place, ErrorBody> {
+        let deadline = Instant::now() + PLACE_PATIENCE;
+        loop {
+            match self.take(client, Errand::Bytes) {
+                Err(_) if Instant::now() < deadline => sleep(LEAST_FETCH / 4).await,
+                taken => return taken,
+            }
+        }
     }
 }

@@ -107,6 +107,8 @@ pub const RELEASES_APART: Duration = ms(2);
 pub const QUEUED_FOR: Duration = secs(4);
 /// A peer that fetches history slows down at a tenth of this delay.
 pub const HISTORY_QUEUED_FOR: Duration = ms(500);
+/// So much of blocks' data waits in the link. It keeps the uplink busy while the loop is held up.
+pub const BULK_QUEUED_AHEAD: Duration = ms(30);
 
 // Sounding the uplink.
 
@@ -127,6 +129,9 @@ pub const SOUNDINGS_APART: Duration = secs(60);
 pub const SOUNDINGS_APART_IN_A_STALL: Duration = secs(10);
 /// While a line of about the envelope's rate loses nothing.
 pub const SOUNDINGS_APART_FOR_SPEED: Duration = secs(600);
+/// While blocks' data needs most of the rate. A busy machine holds up its trains, and they then show nothing.
+pub const STRAINED_SOUNDINGS: Retry =
+    Retry::between(secs(2), SOUNDINGS_APART_FOR_SPEED).growing(200, 1);
 
 // Whom it listens to, and what it logs.
 

@@ -65,6 +65,9 @@ pub struct MotionPage {
     pub motions: Vec<MotionEntry>,
     /// The rules once all that has passed is in force. A new set of rules starts from these.
     pub coming_rules: Rules,
+    /// Likewise, those for blocks' data and code.
+    #[serde(default)]
+    pub coming_data_rules: lattice_protocol::DataRules,
     /// The seats whose new holders have yet to say that they hold the whole history.
     #[serde(default)]
     pub novices: Vec<ValidatorId>,
@@ -279,6 +282,10 @@ pub fn describe_change(change: &Change, before: &Rules) -> String {
             Some(head) => format!("shard {}'s head becomes {head}", it.shard),
             None => format!("shard {} loses its head, and takes blocks without parents", it.shard),
         },
+        Change::Extension(_) if let Some(it) = change.new_data_rules() => format!(
+            "a block's data or code may have {} bytes, is kept for {} s, and a shard's quota is {} bytes a second",
+            it.longest_bytes, it.kept_s, it.bytes_per_s
+        ),
         Change::Extension(_) if *change == Payroll.into() => {
             "these changes of stake are the roster's next payments".into()
         }

@@ -106,6 +106,7 @@ enum KindName {
     BitFlips,
     WrongExecutor,
     NoData,
+    WithholdData,
     Crash,
     Pause,
     Partition,
@@ -212,6 +213,9 @@ impl File {
         for (event, span) in scenario.events.iter().zip(spans) {
             let shards = scenario.shards_at(event.at);
             match event.kind {
+                _ if traffic.bytes.is_some() && event.denies_brought_data() => {
+                    return Err((span, super::LACK_BESIDE_BYTES.into()));
+                }
                 Kind::AddShards { .. } if shards > MAX_SHARDS => {
                     return Err((span, format!("a network has at most {MAX_SHARDS} shards")));
                 }
@@ -233,7 +237,12 @@ impl File {
 }
 
 fn check_traffic(traffic: &Traffic, shards: u16) -> Result<(), String> {
+    let data_rules = traffic.data_rules.unwrap_or_default();
+    data_rules.validate().map_err(|error| error.to_string())?;
     match (traffic.hot_shards, traffic.hot_slot) {
+        _ if traffic.bytes.is_some_and(|bytes| bytes.get() > data_rules.longest_bytes) => {
+            Err(format!("`bytes` is over `data_rules.longest_bytes`, {}", data_rules.longest_bytes))
+        }
         (1.., None) => Err("`hot_shards` needs `hot_slot`".into()),
         (hot, _) if hot > shards => Err(format!("{hot} shards are hot, and there are {shards}")),
         _ if traffic.idle_shards >= shards => Err("every shard is idle".into()),
@@ -352,7 +361,8 @@ impl EventTable {
         }
         let group = self.group.take_if(|_| !is_for_all);
         let group = group.map(|name| known_group(name, scenario)).transpose()?;
-        if group.is_none() && !kind.makes_bad_blocks() && !is_for_all {
+        if group.is_none() && !kind.makes_bad_blocks() && !is_for_all && kind != Kind::WithholdData
+        {
             return Err((self.kind.span(), "this kind of event needs `group`".into()));
         }
         let from = self.from.take_if(|_| matches!(kind, Kind::Partition { .. }));
@@ -411,6 +421,7 @@ impl EventTable {
             }
             KindName::WrongExecutor => Kind::WrongExecutor,
             KindName::NoData => Kind::NoData,
+            KindName::WithholdData => Kind::WithholdData,
             KindName::Crash => Kind::Crash { disk: optional(&mut self.disk).unwrap_or_default() },
             KindName::Pause => Kind::Pause,
             KindName::ReplaceSlashed => Kind::ReplaceSlashed,

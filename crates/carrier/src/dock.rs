@@ -1,0 +1,107 @@
+//! The carrier's end in the node's loop, which only moves datagrams.
+
+use crate::{
+    Key,
+    peers::Lines,
+    timers::{GUESTS_ROUND, LINES_SHOWN_EVERY},
+};
+use lattice_link::{Arrival, Bulk, Link, Slip, Slips, Socket};
+use lattice_protocol::{Committee, ValidatorId};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    task::{Context, Poll},
+};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
+
+/// Numbers from here on are for *guests*, whom the node reaches outside the link. So a leaver serves
+/// what it keeps.
+pub const FIRST_GUEST: ValidatorId = 1 << 15;
+
+/// The open blocks of one state of the log. The porter reads it on its own thread.
+pub trait Log: Send + Sync {
+    /// The data and code that they name.
+    fn keys(&self) -> BTreeSet<Key>;
+
+    /// Those who say that they have run one that names this. Some may lie.
+    fn holders(&self, key: &Key) -> Vec<ValidatorId>;
+}
+
+pub(crate) type Letter = (ValidatorId, Bulk);
+
+pub struct Dock {
+    pub(crate) arrivals: mpsc::Sender<Arrival>,
+    pub(crate) short: mpsc::Receiver<Letter>,
+    pub(crate) long: mpsc::Receiver<Letter>,
+    pub(crate) lines: watch::Sender<Lines>,
+    pub(crate) log: watch::Sender<Option<Arc<dyn Log>>>,
+    pub(crate) lines_shown: Option<Instant>,
+    pub(crate) slips: Slips,
+    pub(crate) began: Instant,
+}
+
+impl Dock {
+    /// Gives the link what it has room for. While it has none, its own timer brings the next call.
+    /// Returns what is for guests.
+    pub fn load(
+        &mut self,
+        link: &mut Link,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) -> Vec<(ValidatorId, Vec<Slip>)> {
+        let mut for_guests = Vec::new();
+        while let Poll::Ready(Some((to, bulk))) = match self.short.poll_recv(context) {
+            Poll::Pending if link.has_room_for_bulk() => self.long.poll_recv(context),
+            short => short,
+        } {
+            if to < FIRST_GUEST {
+                link.send_bulk(to, bulk, socket);
+            } else {
+                let round = self.began.elapsed().as_secs() / GUESTS_ROUND.as_secs();
+                for_guests.push((to, bulk.slips(round)));
+            }
+        }
+        for_guests
+    }
+
+    pub fn take_slip(&mut self, guest: ValidatorId, slip: Slip, now: Instant) {
+        if let Some(arrival) = self.slips.add(guest, slip, now) {
+            _ = self.arrivals.try_send(arrival);
+        }
+    }
+
+    /// Takes what the link has received. What the porter has no room for is lost, and asked for again.
+    pub fn unload(&mut self, link: &mut Link) {
+        while let Some(arrival) = link.take_bulk() {
+            _ = self.arrivals.try_send(arrival);
+        }
+    }
+
+    /// Call it on every tick. The `leavers` are the guests that may be asked.
+    pub fn show_lines(
+        &mut self,
+        link: &Link,
+        committee: &Committee,
+        leavers: impl FnOnce() -> Vec<ValidatorId>,
+        now: Instant,
+    ) {
+        if self.lines_shown.is_none_or(|at| now >= at + LINES_SHOWN_EVERY) {
+            self.lines_shown = Some(now);
+            self.lines.send_replace(Lines::of(link, committee, leavers()));
+        }
+    }
+
+    /// `None` if no open block names any bytes.
+    pub fn show_log(&mut self, log: Option<Arc<dyn Log>>) {
+        if log.is_some() || self.log.borrow().is_some() {
+            self.log.send_replace(log);
+        }
+    }
+
+    pub fn has_lost_its_porter(&self) -> bool {
+        self.arrivals.is_closed()
+    }
+}

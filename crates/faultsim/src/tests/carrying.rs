@@ -1,0 +1,65 @@
+//! Blocks with real bytes, which the nodes carry.
+
+use super::{crash, plan};
+use crate::{
+    Outcome, Plan, Summary,
+    cargo::Cargo,
+    liar::Lies,
+    network::Weather,
+    plan::{Aftermath, Fault, Traffic},
+    run,
+};
+
+const LONG: Cargo = Cargo { lengths: &[400_000], only_holder: None, withheld_for: 0 };
+
+fn recovers(plan: &Plan) -> Summary {
+    let summary = run(plan).unwrap_or_else(|error| panic!("seed {} {error:#}", plan.seed));
+    assert!(
+        summary.outcome == Outcome::Recovered && summary.kept_copies_fetched > 0,
+        "{summary:?}"
+    );
+    summary
+}
+
+#[test]
+fn a_few_seeds_keep_every_promise_with_real_bytes() {
+    for seed in [0, 6, 12] {
+        assert!(recovers(&Plan::new(seed).with_data()).disputes > 0, "seed {seed}");
+    }
+}
+
+/// The gang backs bad blocks. Seat 9 also serves garbage, 7 and 8 serve nothing, and 8 asks without end.
+#[test]
+fn one_honest_holder_feeds_disputes_beside_a_third_that_lies_about_the_bytes() {
+    let weather = Weather { delay: 100, loss: 0.01, ..Weather::default() };
+    let (mut bare, gang) = (plan(10, 20_000, vec![(0, Fault::Weather(weather))]), vec![7, 8, 9]);
+    for &liar in &gang {
+        bare.hosts[usize::from(liar)].lies = Some(Lies { tricks: Vec::new(), gang: gang.clone() });
+    }
+    let scenario = "traffic.work = '200ms'\n[[event]]\nat = '0s'\nkind = 'invalid-blocks'\n\
+                    per_minute = 10\ngroup = 'liars'";
+    bare.traffic = Traffic { scenario: scenario.into(), liars: gang, lasts: 15_000 };
+    bare.last_backers = Some("liars");
+    let before = run(&bare).unwrap();
+    let summary = recovers(&Plan { cargo: Some(Cargo { only_holder: Some(0), ..LONG }), ..bare });
+    let is_as_quick = summary.longest_wait_ms < before.longest_wait_ms + 5000;
+    assert!(summary.disputes > 1 && is_as_quick, "{before:?}\n{summary:?}");
+}
+
+#[test]
+fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
+    let traffic = Traffic { scenario: "traffic.work = '200ms'".into(), ..Traffic::default() };
+    let bare = Plan { traffic, ..plan(7, 20_000, Vec::new()) };
+    let rejections = run(&bare).unwrap().rejections;
+    let summary = recovers(&Plan { cargo: Some(Cargo { withheld_for: 45_000, ..LONG }), ..bare });
+    assert_eq!(summary.rejections, rejections, "{summary:?}");
+    // The last bytes come at most 45 s after the healing.
+    assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
+}
+
+#[test]
+fn power_cuts_of_all_lose_no_bytes_of_an_accepted_block() {
+    let cut = |(at, machine)| (at, crash(machine, Aftermath::PowerCut, 1000));
+    let moments = [12_300, 50_100].into_iter().flat_map(|at| (0..5).map(move |it| (at, it)));
+    recovers(&Plan { cargo: Some(LONG), ..plan(5, 60_000, moments.map(cut).collect()) });
+}
