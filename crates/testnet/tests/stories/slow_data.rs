@@ -106,21 +106,40 @@ fn burst(count: u32, network: &str, traffic: &str) -> String {
 
 const FOUR: &str = "validators = 4, backers = 1, checkers = 3";
 
-/// The longest fetches take 1.75 times their mean, which is 28 s.
+fn each_takes(seconds: u32) -> String {
+    format!("fetch = '{seconds}s', even_fetch = true")
+}
+
 #[test]
 fn a_burst_whose_data_is_distant_keeps_its_minute() {
-    for (mean_s, count) in (1..=16).step_by(3).flat_map(|it| [5, 12, 24].map(|count| (it, count))) {
-        let wait_s = longest_wait_s(&burst(count, FOUR, &format!("fetch = '{mean_s}s'")));
-        assert!(wait_s < 55.0, "{count} blocks of {mean_s} s: {wait_s} s");
+    for (each_s, count) in (1..=29).flat_map(|it| [5, 12, 24].map(|count| (it, count))) {
+        let wait_s = longest_wait_s(&burst(count, FOUR, &each_takes(each_s)));
+        assert!(wait_s < 55.0, "{count} blocks of {each_s} s: {wait_s} s");
     }
 }
 
 #[test]
 fn so_it_does_among_a_hundred_with_a_third_down() {
-    let text = burst(12, "validators = 100, backers = 3, checkers = 30", "fetch = '12s'")
-        + "groups.dead.count = 33\nevent = [{ kind = 'crash', group = 'dead', at = '0s' }]";
-    let wait_s = longest_wait_s(&text);
-    assert!(wait_s < 60.0, "{wait_s} s");
+    for (each_s, dead) in [(20, 33), (29, 0)] {
+        let text = burst(12, "validators = 100, backers = 3, checkers = 30", &each_takes(each_s))
+            + &format!("groups.dead.count = {dead}\n")
+            + "event = [{ kind = 'crash', group = 'dead', at = '0s' }]";
+        let wait_s = longest_wait_s(&text);
+        assert!(wait_s < 60.0, "{each_s} s each, with {dead} down: {wait_s} s");
+    }
+}
+
+/// A shard's places cap it at about 32 blocks for each fetch's time.
+#[test]
+#[should_panic(expected = "a block is late")]
+fn known_issue_k65_distant_data_keeps_up_with_a_shard_of_four_blocks_a_second() {
+    let wait_s = longest_wait_s(&format!(
+        "duration = '150s'\nnetwork = {{ shards = 1, slot = '250ms', {FOUR} }}\n\
+        traffic = {{ work = '2ms', {} }}",
+        each_takes(25)
+    ));
+    assert!(wait_s < 250.0, "it has grown worse: {wait_s} s");
+    assert!(wait_s < 25.0 + 60.0, "a block is late: {wait_s} s");
 }
 
 /// At 10 Mbit/s, a megabyte and its spare shares take a second.
@@ -135,16 +154,31 @@ fn a_narrow_line_delays_a_burst_and_loses_none_of_it() {
     }
 }
 
+fn among_forty_shards_s(duration_s: u32, traffic: &str, rest: &str) -> f64 {
+    longest_wait_s(&format!(
+        "duration = '{duration_s}s'\nnetwork = {{ shards = 40, {FOUR} }}\n\
+        traffic = {{ work = '2ms', {traffic} }}\n{rest}"
+    ))
+}
+
 /// The planner must not take their waits for long runs, and shut the door on idle lanes.
 #[test]
 fn forty_shards_keep_their_pace_on_slow_data() {
-    for mean_s in [8, 12, 16] {
-        let text = format!(
-            "duration = '180s'\nnetwork = {{ shards = 40, {FOUR} }}\n\
-            traffic = {{ work = '2ms', fetch = '{mean_s}s' }}"
-        );
-        let wait_s = longest_wait_s(&text);
-        assert!(wait_s < 55.0, "{mean_s} s: {wait_s} s");
+    for each_s in [13, 18, 22, 28] {
+        let wait_s = among_forty_shards_s(180, &each_takes(each_s), "");
+        assert!(wait_s < 55.0, "{each_s} s: {wait_s} s");
+    }
+}
+
+/// They send 1,120 blocks in 168 s, and each line takes in only so many a second. The last must wait for that,
+/// and may wait a seventh longer.
+#[test]
+fn forty_shards_that_overload_the_lines_lose_no_block() {
+    for rate in 2..=5 {
+        let lines = format!("lines.uplink_mbit = {rate}0");
+        let wait_s = among_forty_shards_s(168, "bytes = 1000000", &lines);
+        let backlog_s = 1120.0 / f64::from(rate) - 168.0;
+        assert!((0.9..1.15).contains(&(wait_s / backlog_s)), "{rate} a second: {wait_s} s");
     }
 }
 
