@@ -98,3 +98,12 @@ With both changes all three runs were recovering by their end, the worst from a 
 - A thin line wastes much. At 4 Mbit/s, 16 copies moved where 8 were needed, and the first block took 23 s, since the link begins at 95 Mbit/s.
 - Requests are paced at the uplink's rate, so a faster downlink is not used.
 - The link tags each datagram alone, which BLAKE3 does poorly at 1,232 bytes. Tagging a burst's datagrams side by side might save a quarter of the cost.
+
+## On machines
+
+**The question.** Is the p99 of 0.9 s the transport's, or that of a host which is 90% busy? One machine of 32 cores cannot hold these 150 validators with cores to spare. About one core each takes 19 machines of eight, so we run `steady.toml` on those, with three new seeds.
+
+**It was far worse there, and the question is open.** In three runs of `ed01a387` for 45 s, all promises held, but the network delivered about 12 of the 20 blocks a second. A fetch took 3.0 to 4.3 s at the median and 10 to 16 s at p99, and a verdict 24 to 27 s at p99.
+The machines were no better hosts. They were 62% to 70% busy at the median, of which the validators and lanes were about 40 points, and a loop lacked a core for 320 ms a second. Each had to pass 800 Mbit/s each way through its virtual network, which we had not counted on.
+
+But the runs show a fault of ours too. A block had 58 runs where 35 do, and a validator took in 93 Mbit/s where 42 do. Slow fetches make the planner ask more validators, who fetch too. So with data, waiting still creates work.

@@ -16,6 +16,9 @@ struct Args {
     /// The distance between seeds. Seeds that lie 64 apart have the same style.
     #[arg(long, default_value_t = 1)]
     step: u64,
+    /// Give every run this seed's faults, so that the seeds only vary their timing.
+    #[arg(long, value_name = "SEED")]
+    faults_of: Option<u64>,
     /// Start every node without --first-start.
     #[arg(long)]
     first_hold: bool,
@@ -37,13 +40,15 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, step, first_hold, linked, data, fail_fast, log, shrink } =
+    let Args { seed, count, step, faults_of, first_hold, linked, data, fail_fast, log, shrink } =
         Args::parse();
-    let draw = |it| if first_hold { Plan::new(it).with_first_hold() } else { Plan::new(it) };
+    let draw = |seed| faults_of.map_or_else(|| Plan::new(seed), |it| Plan::new(it).timed_by(seed));
+    let draw = |it| if first_hold { draw(it).with_first_hold() } else { draw(it) };
     let draw = |it| if linked { draw(it).with_links() } else { draw(it) };
     let draw = |it| if data { draw(it).with_data() } else { draw(it) };
     let flags = [(first_hold, " --first-hold"), (linked, " --linked"), (data, " --data")];
-    let flags = &String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
+    let flags = String::from_iter(flags.iter().filter(|it| it.0).map(|it| it.1));
+    let flags = &faults_of.map_or_else(|| flags.clone(), |it| format!("{flags} --faults-of {it}"));
     let first = if shrink { shrunk(draw(seed)) } else { draw(seed) };
     if shrink || log.is_some() {
         println!("{first}");
