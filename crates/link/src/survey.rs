@@ -73,8 +73,8 @@ impl Link {
         }
     }
 
-    /// Three-quarters of the peers that have answered are no farther than this. `None` while they are
-    /// few. [`Self::usual_round_trip`] may be a neighbour's for a second, since a burst's first echo is.
+    /// Two-thirds of the peers that have often answered are no farther than this. `None` while they
+    /// are few. [`Self::usual_round_trip`] may be a neighbour's for a second, since a burst's first echo is.
     pub fn distance_of_most(&self) -> Option<Duration> {
         self.routes.distance_of_most()
     }

@@ -33,7 +33,8 @@ use ways::Ways;
 /// Messages are spread over this many, so a relay that passes only echoes cannot keep a peer cut off.
 const DETOURS_IN_USE: usize = 3;
 const DETOURS_ON_TRIAL: usize = 2;
-/// If under half of all peers are near, three-quarters of so many are so by a chance of one in 300.
+/// One echo may have met a busy loop, and a few peers may all be on one continent.
+const TELLING_ECHOES: u8 = 3;
 const TELLING_PEERS: usize = 32;
 
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -59,6 +60,7 @@ struct Peer {
     direct: Check,
     /// Follows a quicker echo at once and a slower one slowly, since busy loops only ever lengthen them.
     distance: Option<Duration>,
+    echoes: u8,
     /// In the order in which they are replaced. Only a silent peer has any.
     detours: Vec<Detour>,
     /// What its direct path has earned towards ending them, and when the last ping that earned some left.
@@ -331,6 +333,7 @@ impl Routes {
         state.direct.note_echo(round_trip, now);
         let distance = state.distance.unwrap_or(round_trip);
         state.distance = Some(round_trip.min((distance * 15 + round_trip) / 16));
+        state.echoes = state.echoes.saturating_add(1);
         self.sweep.note_echo(now);
         if !self.is_direct_good(peer, round_trip, now) {
             return;
@@ -340,7 +343,7 @@ impl Routes {
         if !is_within(self.averaged, AVERAGED_EVERY, now) {
             self.averaged = Some(now);
             self.usual_round_trip = self.median_round_trip(now);
-            self.distance_of_most = self.upper_quartile_of_distances();
+            self.distance_of_most = self.distance_of_two_thirds();
         }
         self.silent.remove(&peer);
         self.detoured.remove(&peer);
@@ -416,11 +419,12 @@ impl Routes {
         median(Duration::MAX).min(median(2 * CHECK_EVERY))
     }
 
-    fn upper_quartile_of_distances(&self) -> Option<Duration> {
-        let mut known = Vec::from_iter(self.peers.iter().filter_map(|peer| peer.distance));
-        let quartile = known.len() * 3 / 4;
+    fn distance_of_two_thirds(&self) -> Option<Duration> {
+        let known = self.peers.iter().filter(|peer| peer.echoes >= TELLING_ECHOES);
+        let mut known = Vec::from_iter(known.filter_map(|peer| peer.distance));
+        let rank = known.len() * 2 / 3;
         (known.len() >= TELLING_PEERS.min(self.seats.quorum()))
-            .then(|| *known.select_nth_unstable(quartile).1)
+            .then(|| *known.select_nth_unstable(rank).1)
     }
 
     /// The better of two working detours, or else a way that works for other peers.

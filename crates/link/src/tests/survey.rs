@@ -34,14 +34,14 @@ fn the_first_echoes_of_a_burst_do_not_make_most_peers_near_and_a_busy_moment_not
     for (near, are_most_near) in [(20, false), (36, true)] {
         let mut mesh = Mesh::new(40, 0);
         let mut outcomes = Vec::new();
-        for busy in [0, 0, 100, 100].map(ms) {
+        for busy in [100, 0, 100, 100, 100].map(ms) {
             let delay = move |a: u16, b: u16| busy + if a.max(b) < near { ms(0) } else { ms(50) };
             mesh.congestion = Box::new(move |a, b| Some((delay(a, b), 0.0)));
             survey(&mut mesh);
             mesh.idle(SECOND);
             outcomes.push(mesh.links[0].distance_of_most().map(|it| it < ms(100)));
         }
-        assert_eq!(outcomes[0], None);
-        assert_eq!(outcomes[1..], [Some(are_most_near); 3]);
+        assert_eq!(outcomes[..2], [None; 2]);
+        assert_eq!(outcomes[3..], [Some(are_most_near); 2]);
     }
 }

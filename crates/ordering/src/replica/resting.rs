@@ -25,6 +25,8 @@ const FEW_SPARES: usize = 50;
 const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
 /// Without the spares a quorum needs its farthest site, so they rest only where most peers are near.
 const NEAR_ROUND_TRIP: Duration = ms(60);
+/// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
+const NEAR_FOR_VIEWS: u64 = 512;
 /// About 170 entries, whose signatures take longer to check than a certificate does.
 const LONG_BODY_BYTES: usize = 16 << 10;
 
@@ -32,7 +34,10 @@ const LONG_BODY_BYTES: usize = 16 << 10;
 pub struct Rest {
     /// It has been asked to vote up to this view.
     called_until: u64,
-    are_peers_near: bool,
+    /// Its peers count as near up to this one,
+    near_until: u64,
+    /// unless enough echoes have shown otherwise (`journal/shorter-heights.md`).
+    are_many_far: bool,
     /// A notarization that has not been checked, with its sender and time of arrival.
     unchecked: Option<(ValidatorId, CertifiedBallot, Instant)>,
 }
@@ -51,7 +56,8 @@ impl Replica {
             && finalized + unfinalized >= view.min(notarized + 1);
         self.is_spare_in(view)
             && view > self.rest.called_until.max(self.record.voted)
-            && self.rest.are_peers_near
+            && view <= self.rest.near_until
+            && !self.rest.are_many_far
             && goes_well
             && self.joined().is_some()
             && !self.is_holding()
@@ -81,7 +87,14 @@ impl Replica {
 
     /// Takes [`lattice_link::Link::distance_of_most`].
     pub fn set_distance_of_most(&mut self, round_trip: Option<Duration>) {
-        self.rest.are_peers_near = round_trip.is_some_and(|it| it < NEAR_ROUND_TRIP);
+        self.rest.are_many_far = round_trip >= Some(NEAR_ROUND_TRIP);
+    }
+
+    pub(super) fn note_distances(&mut self) {
+        let round_trip = self.timeouts.delays.round_trip;
+        if !round_trip.is_zero() && round_trip < NEAR_ROUND_TRIP {
+            self.rest.near_until = self.progress().view + NEAR_FOR_VIEWS;
+        }
     }
 
     fn shows_need_of_spares(

@@ -24,7 +24,6 @@ impl Log {
     fn with_round_trip(round_trip: Duration, view: u64) -> Self {
         let mut network = Network::joined_among(60, <_>::default());
         network.replica.set_delays(Delays { round_trip, ..<_>::default() });
-        network.replica.set_distance_of_most(Some(round_trip));
         let mut log = Self { network, parent: None, leader: 0 };
         (1..view).for_each(|_| _ = log.pass_view());
         log
@@ -98,6 +97,15 @@ fn a_spare_votes_among_distant_peers_but_not_among_near_ones_that_have_become_bu
     let mut log = Log::at(3);
     log.network.replica.set_delays(Delays { round_trip: ms(200), ..<_>::default() });
     assert_eq!([(); 2].map(|()| log.pass_view()), [2, 0]);
+}
+
+#[test]
+fn a_spare_votes_if_many_peers_are_far_though_its_usual_round_trip_is_a_neighbours() {
+    for (of_most_ms, votes) in [(20, 0), (95, 2)] {
+        let mut log = Log::at(4);
+        log.network.replica.set_distance_of_most(Some(ms(of_most_ms)));
+        assert_eq!(log.pass_view(), votes);
+    }
 }
 
 #[test]
