@@ -18,6 +18,8 @@ struct Draw {
     shown: Option<(ValidatorId, Instant)>,
     own: Option<Candidacy>,
     is_drawn: bool,
+    /// Most validators have shown that they know of no better ticket than this node's.
+    is_acclaimed: bool,
 }
 
 struct Candidacy {
@@ -60,6 +62,14 @@ impl Lottery {
         let Draw { best, own, .. } = self.terms.get(&term)?;
         let own = own.as_ref().filter(|own| Some(own.ticket) == *best)?;
         Some((own.ticket, own.first_shown?))
+    }
+
+    pub fn note_acclaim(&mut self, term: u64) {
+        self.terms.entry(term).or_default().is_acclaimed = true;
+    }
+
+    pub fn is_acclaimed(&self, term: u64) -> bool {
+        self.terms.get(&term).is_some_and(|draw| draw.is_acclaimed)
     }
 
     /// The holder of the best ticket has shown it.

@@ -93,3 +93,20 @@ fn a_notarize_vote_goes_twice_on_a_long_path_unless_the_line_is_thin() {
     };
     assert_eq!([copies(300, None), copies(2400, None), copies(2400, Some(1e5))], [1, 2, 1]);
 }
+
+#[test]
+fn a_far_candidate_waits_for_no_better_ticket_once_most_have_sent_it_their_votes() {
+    for (voters, view) in [(2, None), (3, Some(3))] {
+        let mut network = Network::joined(<_>::default());
+        network.replica.set_delays(Delays { round_trip: ms(800), ..Delays::default() });
+        network.replica.set_fit_to_lead(true);
+        (0..6).for_each(|_| drop(network.step()));
+        let last = Ballot::notarize(&Header { view: 2, ..Header::default() }, 1);
+        for voter in 1..=voters {
+            network.receive(voter, Message::Vote(vote(&network.committee, voter, last)));
+        }
+        network.certify(last);
+        assert_eq!(network.replica.view_to_propose(network.now), view);
+        assert_eq!(network.replica.view_to_propose(network.now + ms(1200)), Some(3));
+    }
+}
