@@ -5,7 +5,7 @@
 //! a sixth of a run. Lists change with each term, so each machine can be spared just a part of its share.
 
 use crate::{forecast::Forecast, lateness::Lateness, settings::Settings};
-use lattice_ledger::{Ledger, accepting_margin};
+use lattice_ledger::{Ledger, SkipList, accepting_margin};
 use lattice_protocol::{Digest, ValidatorId};
 
 /// A place in every list.
@@ -33,8 +33,10 @@ impl Relief {
         let share_ppm = forecast.demand_ppm * runs / others.len() as u64;
         let loads_ppm = Vec::from_iter(others.iter().map(|&id| forecast.load_us(id, share_ppm)));
         let usual_ppm = *loads_ppm.clone().select_nth_unstable(others.len() / 2).1;
+        let times = if forecast.is_busy(settings) { settings.busy_relief } else { 1 };
         let parts_above = |most_ppm: u64| {
-            loads_ppm.iter().map(move |&ppm| ppm.saturating_sub(most_ppm) * ALWAYS / ppm.max(1))
+            let part = move |ppm: u64| ppm.saturating_sub(most_ppm) * ALWAYS / ppm.max(1);
+            loads_ppm.iter().map(move |&ppm| (times * part(ppm)).min(ALWAYS))
         };
         let mut most_ppm = settings.easy_load.of(1_000_000).max(settings.uneven_load.of(usual_ppm));
         // Where the room does not reach, all who are spared are left with the same load.
@@ -48,6 +50,12 @@ impl Relief {
         let mut parts = Vec::from_iter(lateness.named.iter().map(|&id| (id, ALWAYS)).chain(slow));
         parts.sort_unstable();
         Self { parts }
+    }
+
+    /// How many the list names whom none would now.
+    pub fn needless_names(&self, ledger: &Ledger, list: &SkipList) -> usize {
+        let is_unnamed = |id: &_| self.parts.binary_search_by_key(id, |&(id, _)| id).is_err();
+        ledger.seats().ids().filter(|&id| list.skips(id)).filter(is_unnamed).count()
     }
 
     /// For the batch after this log time.

@@ -7,6 +7,7 @@
 use crate::{
     forecast::Forecast,
     lateness::Lateness,
+    relief::Relief,
     settings::{Fraction, Settings},
 };
 use lattice_ledger::{Ledger, SkipList};
@@ -34,6 +35,7 @@ impl Terms {
         ledger: &Ledger,
         forecast: &Forecast,
         lateness: &Lateness,
+        relief: &Relief,
     ) {
         let (now_us, unskipped) = (ledger.now_us(), unskipped(ledger, lateness));
         let lacks = |part: Fraction| {
@@ -50,9 +52,18 @@ impl Terms {
         let is_spoilt = missing <= ledger.seats().faulty()
             && now_us > self.last_coin_us + forecast.span_us(settings.last_coins);
         let in_force = ledger.toss_in_force();
-        self.wants_a_toss = lacks(in_force.map_or(settings.toss_from, |_| settings.next_toss_from))
-            && ledger.may_call_toss()
-            && (missing == 0 || is_spoilt);
+        // Those who have returned could take work off the slow, but the lists still name them.
+        let are_outdated = || {
+            let [_, lists @ ..] = ledger.lists_in_use();
+            let most = FEW_NAMES.max(settings.toss_from.of(ledger.seats().faulty() as u64));
+            forecast.is_busy(settings)
+                && lists.iter().all(|it| relief.needless_names(ledger, it) as u64 > most)
+        };
+        self.wants_a_toss =
+            (lacks(in_force.map_or(settings.toss_from, |_| settings.next_toss_from))
+                || are_outdated())
+                && ledger.may_call_toss()
+                && (missing == 0 || is_spoilt);
         let since_us = self.lacking_since_us.unwrap_or(now_us);
         self.lacking_since_us = lacks(settings.toss_from).then_some(since_us);
 

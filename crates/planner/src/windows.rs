@@ -7,9 +7,6 @@
 use crate::planner::Planner;
 use lattice_ledger::{Chance, Ledger, Order, accepting_margin};
 
-/// Of the validators, those whose lanes are full. With fewer a choice saves little, and it would keep the slow
-/// and the doubted from the seats by which they are judged.
-const CHOSEN_FROM_PERCENT: u64 = 66;
 /// Any longer one is as bad.
 const LONGEST_QUEUE_MS: u64 = 60_000;
 
@@ -30,10 +27,7 @@ impl Planner {
     /// One for each of so many `blocks`, in the height after `ledger` that has this `chance`.
     pub fn choose_windows(&self, ledger: &Ledger, chance: Chance, blocks: usize) -> Vec<u8> {
         // The forecast must be of the present seats.
-        if blocks == 0
-            || self.forecast.full_percent <= CHOSEN_FROM_PERCENT
-            || ledger.handover().is_some()
-        {
+        if blocks == 0 || !self.forecast.is_busy(&self.settings) || ledger.handover().is_some() {
             return Vec::new();
         }
         let ids = (0..).take(ledger.seats().id_space());

@@ -51,3 +51,25 @@ fn liars_who_withhold_their_coins_only_make_that_take_as_long_as_it_would_withou
         assert!(after_s < 20.0, "seed {seed}: {after_s} s");
     }
 }
+
+#[test]
+fn busy_lanes_get_the_help_of_the_returned_before_a_list_has_aged() {
+    let text = "duration = '70s'
+        network = { validators = 300, shards = 26, slot = '2s' }
+        groups.lost = { count = 75, pick = 'fastest' }
+        event = [{ at = '5s', until = '45s', kind = 'partition', group = 'lost' }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let (lost, mut by_a_toss) = (plan.groups["lost"].clone(), false);
+    simulate_with(
+        plan,
+        Timing::default(),
+        |_, _| {},
+        |ledger, _| {
+            let [_, aged, tossed] =
+                ledger.lists_in_use().map(|list| lost.iter().filter(|&&id| list.skips(id)).count());
+            let has_healed = since_start(ledger.now_us()).as_secs() >= 45;
+            by_a_toss |= has_healed && ledger.toss_in_force().is_some() && aged > 60 && tossed < 38;
+        },
+    );
+    assert!(by_a_toss);
+}
