@@ -12,9 +12,6 @@ use crate::{
 };
 use lattice_ledger::{Ledger, SkipList};
 
-/// A list of no more saves too few runs.
-const FEW_NAMES: u64 = 8;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Terms {
     pub wants_a_toss: bool,
@@ -38,9 +35,8 @@ impl Terms {
         relief: &Relief,
     ) {
         let (now_us, unskipped) = (ledger.now_us(), unskipped(ledger, lateness));
-        let lacks = |part: Fraction| {
-            unskipped as u64 > FEW_NAMES.max(part.of(ledger.seats().faulty() as u64))
-        };
+        let lacks =
+            |part: Fraction| unskipped as u64 > Settings::few_names(part, ledger.seats().faulty());
         let has_run_out = |since_us| now_us > since_us + forecast.span_us(settings.toss_lasts);
         let missing = ledger.open_toss().map_or(0, |toss| toss.awaited.len());
         if std::mem::replace(&mut self.missing_coins, missing) != missing {
@@ -55,7 +51,7 @@ impl Terms {
         // Those who have returned could take work off the slow, but the lists still name them.
         let are_outdated = || {
             let [_, lists @ ..] = ledger.lists_in_use();
-            let most = FEW_NAMES.max(settings.toss_from.of(ledger.seats().faulty() as u64));
+            let most = Settings::few_names(settings.toss_from, ledger.seats().faulty());
             forecast.is_busy(settings)
                 && lists.iter().all(|it| relief.needless_names(ledger, it) as u64 > most)
         };
@@ -84,7 +80,7 @@ impl Terms {
 /// How many of the silent the best list in use fails to skip. The merely late keep changing, so no list would
 /// catch up with them.
 fn unskipped(ledger: &Ledger, lateness: &Lateness) -> usize {
-    let silent = lateness.named.iter().filter(|&&id| lateness.is_silent(id));
+    let silent = lateness.named.iter().filter(|&&id| lateness.has_failed(id));
     let lacking = |list: SkipList| silent.clone().filter(|&&id| !list.skips(id)).count();
     ledger.lists_in_use().into_iter().map(lacking).min().unwrap_or(0)
 }
