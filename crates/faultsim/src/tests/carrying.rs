@@ -5,8 +5,8 @@ use crate::{
     Outcome, Plan, Summary,
     cargo::Cargo,
     liar::Lies,
-    network::Weather,
-    plan::{Aftermath, Fault, Traffic},
+    network::{LineFault, Weather},
+    plan::{Aftermath, FOR_GOOD, Fault, Traffic},
     run,
 };
 
@@ -62,4 +62,34 @@ fn power_cuts_of_all_lose_no_bytes_of_an_accepted_block() {
     let cut = |(at, machine)| (at, crash(machine, Aftermath::PowerCut, 1000));
     let moments = [12_300, 50_100].into_iter().flat_map(|at| (0..5).map(move |it| (at, it)));
     recovers(&Plan { cargo: Some(LONG), ..plan(5, 60_000, moments.map(cut).collect()) });
+}
+
+#[test]
+fn a_seed_with_an_election_at_its_end_gives_clients_their_bytes() {
+    recovers(&Plan::new(45_000_001).with_data());
+}
+
+#[test]
+#[should_panic(expected = "a client cannot get")]
+fn known_issue_k83_seed_101_gives_a_client_its_bytes_over_a_line_of_512_kbit() {
+    recovers(&Plan::new(101).with_data());
+}
+
+/// Each validator is to fetch about 6 Mbit/s and serve as much, which is well within the shards' quotas.
+#[test]
+#[should_panic(expected = "the lines made verdicts late")]
+fn known_issue_k82_blocks_keep_their_minute_if_their_bytes_are_more_than_the_lines_carry() {
+    let line = LineFault::Thin { kbit_s: 2000, queue: 100 };
+    let faults = (0..4).map(|machine| (10_000, Fault::Line { machine, line, lasts: FOR_GOOD }));
+    let traffic =
+        Traffic { scenario: "traffic.work = '100ms'".into(), liars: Vec::new(), lasts: 90_000 };
+    let cargo = Some(Cargo { lengths: &[3_000_000], ..LONG });
+    let plan = Plan { traffic, cargo, ..plan(4, 10_000, faults.collect()) };
+    let Err(error) = run(&plan) else { return };
+    let cause = error.root_cause().to_string();
+    assert!(
+        !cause.starts_with("late:") && !cause.starts_with("no progress:"),
+        "the lines made verdicts late"
+    );
+    panic!("{error:#}");
 }

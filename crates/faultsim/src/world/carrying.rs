@@ -1,12 +1,14 @@
 //! Gives blocks' bytes to nodes, and checks at the end that they are kept and can be had.
 
 use super::World;
-use crate::{checks::PROMISED, machine::Machine};
+use crate::{Millis, checks::PROMISED, machine::Machine};
 use anyhow::{Result, ensure};
 use lattice_carrier::Key;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{BlockRef, ValidatorId};
 use rand::seq::IteratorRandom;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
+
+const ASKED_AGAIN_AFTER: Millis = 10_000;
 
 impl World<'_> {
     /// Until a block has its verdict, since the node that took its bytes may be lost with them.
@@ -26,7 +28,7 @@ impl World<'_> {
     /// gets them from those that are up, with or without their seats.
     pub(super) fn check_bytes_are_kept(&mut self) -> Result<()> {
         let Some(cargo) = self.plan.cargo else { return Ok(()) };
-        let mut fetches = Vec::new();
+        let mut wanted = BTreeMap::new();
         for (index, machine) in self.machines.iter().enumerate().take(self.plan.validators.into()) {
             let seat = index as ValidatorId;
             let is_intact = !machine.has_lost_folder && !machine.is_newcomer && !machine.has_rotted;
@@ -47,21 +49,31 @@ impl World<'_> {
                     cargo.of(open.block.shard, open.block.slot);
                 let is_kept = archive.blocks().read(&(shard, content)).as_ref() == Some(&bytes);
                 ensure!(is_kept, "data: machine {index} backed {:?}, and lacks it", open.reference);
-                let asked = self.healed[open.block.slot as usize % self.healed.len()];
-                if let Some(process) = self.machines[asked].serving()
-                    && is_up
-                {
-                    fetches.push((open.reference, bytes, process.fetch_for_client(key)));
+                if is_up {
+                    wanted.insert(open.reference, (key, bytes));
                 }
             }
         }
-        self.summary.kept_copies_fetched = fetches.len() as u64;
+        self.summary.kept_copies_fetched = wanted.len() as u64;
+        let mut wanted = Vec::from_iter(wanted);
         let deadline = self.now + PROMISED;
-        for (block, bytes, fetched) in fetches {
-            while fetched.get().is_none() && self.now < deadline {
+        // The node that a client asks may lose its seat or its machine meanwhile, so it asks again.
+        while let Some((block, _)) = wanted.first() {
+            ensure!(self.now < deadline, "data: a client cannot get {block:?}");
+            let ask = |(block, (key, _)): &(BlockRef, (Key, _))| {
+                let asked = self.healed[block.slot as usize % self.healed.len()];
+                self.machines[asked]
+                    .serving()
+                    .map(|it| it.fetch_for_client(*key))
+                    .unwrap_or_default()
+            };
+            let (fetches, until) =
+                (Vec::from_iter(wanted.iter().map(ask)), self.now + ASKED_AGAIN_AFTER);
+            while self.now < until && fetches.iter().any(|it| it.get().is_none()) {
                 self.step()?;
             }
-            ensure!(fetched.get() == Some(&Some(bytes)), "data: a client cannot get {block:?}");
+            let mut fetched = fetches.iter().map(|it| it.get().cloned().flatten());
+            wanted.retain(|(_, (_, bytes))| fetched.next().flatten().as_ref() != Some(bytes));
         }
         Ok(())
     }
