@@ -65,14 +65,14 @@ In the first version, an asker whose keeper lacked a part went on after 150 ms, 
 | Spare duties fetch only near the front of the order | 0.38 s, 4.3 s, and a run that did not end | 1.4 s, 12 s | 70, 112 | 88%, 97% |
 | Patience follows the median delay | **0.33, 0.34, 2.4 s** | **0.90, 0.97, 6.2 s** | 61, 62, 102 | 87%, 87%, 95% |
 
-**The goal of 400 ms is missed on this host.** In the two better runs a node's loop waited for a core for a third of the time, and the busiest uplink carried 1.5 and 1.6 times the mean (1.7 in the third). We have not measured it on separate machines.
+**The goal of 400 ms is missed on this host.** In the two better runs a node's loop waited for a core for a third of the time, and the busiest uplink carried 1.5 and 1.6 times the mean (1.7 in the third). [On separate machines](#on-machines) it was worse.
 
 **The first two rows are a collapse that virtual time could not show.** The first seconds are slow, since all 150 measure their uplinks at once. Two loops then fed on that.
 
 1. The planner invites every idle lane to a late block, and each fetched it as soon as anyone had run it. That made about 90 fetches a block in place of 35, and all 150 fetched each undisputed block of 5 MB. [The entry on handing over the bytes](handing-over-the-bytes.md) has the rule that replaced it.
 2. A request was repeated to another peer after a fixed time. On a full host every answer is late, so every part came several times. A node now waits three times the median delay of its last 31 answers, which a lying third cannot set.
 
-With both changes all three runs were recovering by their end, the worst from a p99 of 7 s to 2.9 s.
+With both changes all three runs were recovering by their end, the worst from a p99 of 7 s to 2.9 s. We took that for the end of the collapse, and the runs on machines showed that it was not.
 
 | The other goals | Result |
 |---|---|
@@ -81,6 +81,9 @@ With both changes all three runs were recovering by their end, the worst from a 
 | CPU at 73 Mbit/s each way, among ten on loopback | 0.075 of a core more than the same run without bytes: 0.25 against 0.17, lanes included. The loop rose by 0.053 and the thread `carrier` took 0.028. It is one run on a busy host, with offload and without a network card. The largest item is the link's tag on each datagram |
 
 0.6.0's wasm example was not run beside these. Its 39 copies are the trial's figure.
+
+With `--data`, the fault simulation passed 226 of 228 seeds, over two versions. One failure is K83. In the other, an election came 30 ms after the check's client had asked its nodes, and the seed passes now that the client asks again.
+We did not compare traces with those of the version before, so that networks without data behave seed for seed as they did is not shown.
 
 ## Wrong guesses and failures
 
@@ -96,6 +99,7 @@ With both changes all three runs were recovering by their end, the worst from a 
 
 - The door knows each shard's quota, but not what the lines carry. Quotas that add up to more than the lines can fetch make verdicts late. The one such run raised the alarm `overloaded`, and had waits of 134 s.
 - A thin line wastes much. At 4 Mbit/s, 16 copies moved where 8 were needed, and the first block took 23 s, since the link begins at 95 Mbit/s.
+- On a line of 512 kbit/s a client got no block of 20 kB or more within a minute (seed 101 with `--data`, K83). We guessed that probes, which no limit on bytes covers, kept the queue full. [Charging them](carrying-the-data.patch) did not mend the seed, and took the test at 4 Mbit/s from 23 s to 31 s, so it is out. The cause is not known.
 - Requests are paced at the uplink's rate, so a faster downlink is not used.
 - The link tags each datagram alone, which BLAKE3 does poorly at 1,232 bytes. Tagging a burst's datagrams side by side might save a quarter of the cost.
 
