@@ -40,6 +40,6 @@ The first row is from before the silent were named at once. I had expected fewer
 
 ## What it costs
 
-- **A lying leader can choose badly.** So no window takes more than three times its share of a height's blocks by choice. I did not simulate such a leader.
+- **A lying leader can choose badly.** So no window takes more than three times its share of a height's blocks by choice. In `world-third`, censors who crowded their blocks into 11 neighbouring windows raised the undisputed p99 from 3.1 to 3.2 s, on one seed.
 - **Always choosing kept liars from being flagged.** Leaders avoided the windows of those whom they had written off, and a story in which a third understates its readings failed. So leaders choose only while over two-thirds of the validators have full lanes.
 - A batch has one more byte for each block, and its leader makes about 110,000 multiplications.

@@ -66,8 +66,11 @@ The whole `world-outage` was then run on five seeds that I had not tuned on, fro
 **Among 1,023 real validators, the toss alone took the p99s from 33 / 25 to about 23 / 19.5 s.** That is one run each, and the second is from about 270 traced blocks, since the client's records were lost.
 A block's first seats fell from 66 to 50 within 10 s of the cut. But the lanes then delivered only about 216 blocks a second, on heights of 0.6 s, and the slowest still had 3 s of work queued. Around the heal, heights took 0.8 to 1.2 s.
 
+With the choice of windows, the next such run had 14.2 / 16.6 s. [A further entry](relief-on-busy-lanes.md) has its account.
+
 ## What went wrong, or did not help
 
+- **Each toss lacked those whose seats had come late,** since a name took a silence of 2.5 × `back_limit`. Among 300 on single lanes it took three tosses and 6.2 s to name nine-tenths, and a story failed. Once many are silent, leaders now name every late validator that has not been heard since.
 - **One list was too few.** Lists spare each slow machine a part of its share, by naming it in a part of them. With one frozen list the others got their whole share, and their queues grew to 6 s. A call now names eight, and each height's seed picks one.
 - **Coins came up to 2 s late on whole nodes.** A node that no client watches puts off checking finalizations. The simulator does not model that, and a test with 45 nodes showed it. A node whose coin is awaited now checks at once.
 - **Leaders called again and again while finality was held back,** which would have used up the budget in every hold. I saw that by reading. A toss now counts as spoilt only once some of its coins have come.
