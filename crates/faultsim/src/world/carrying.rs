@@ -72,8 +72,16 @@ impl World<'_> {
             while self.now < until && fetches.iter().any(|it| it.get().is_none()) {
                 self.step()?;
             }
-            let mut fetched = fetches.iter().map(|it| it.get().cloned().flatten());
-            wanted.retain(|(_, (_, bytes))| fetched.next().flatten().as_ref() != Some(bytes));
+            for ((block, (key, bytes)), fetch) in
+                std::mem::take(&mut wanted).into_iter().zip(fetches)
+            {
+                match fetch.get().cloned().flatten() {
+                    Some(got) => {
+                        ensure!(got == bytes, "data: a client got wrong bytes for {block:?}")
+                    }
+                    None => wanted.push((block, (key, bytes))),
+                }
+            }
         }
         Ok(())
     }
