@@ -2,7 +2,7 @@
 
 Date: 2027-01-10 · Kind: bug · Crate: ledger · Status: stands
 
-**Found by** the fault simulation, in seed 45700071. It was K70: a verdict after 79 s.
+**Found by** the fault simulation, in seed 45700071. It is K70: a verdict after 79 s.
 
 ## Where the time went
 
@@ -31,6 +31,7 @@ The block's `deadline_us` can now lie in the past while it waits for a newcomer.
 
 ## What is left
 
-The seed keeps its minute by 0.6 s. Its handover comes at nearly the worst moment, and the wait is then a whole window and the newcomer's start. A newcomer that starts more slowly makes it late, as in K14.
+**K70 is narrowed and not closed.** We took it for mended, since the seed kept its minute by 0.6 s. After other changes it took 60.3 s. Of twelve other timings of its faults, one takes 62.3 s, which we did not trace, and the rest 21 to 55 s.
+The seed's handover comes at nearly the worst moment, and the wait is then a whole window and the newcomer's start, as in K14. Only a shorter window, or none for the newcomer, would mend that, and either can reject a good block.
 
 The test is `a_handover_that_takes_an_old_quorum_gives_a_new_window_only_to_the_newcomer`.
