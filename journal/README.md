@@ -40,7 +40,8 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Decision | Entries |
 |---|---|
 | The planner asks one question: which lanes can give the missing answers soonest? | [one-question](one-question.md), [slow-lanes](slow-lanes.md), [limits-of-the-lanes](limits-of-the-lanes.md) |
-| Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md) |
+| Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md), [who-bears-a-backlog](who-bears-a-backlog.md) |
+| The door admits what the log is seen to carry, and nodes offer only about what it takes | [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md) |
 | A validator can have several lanes, each with the chain's executor in a confined worker | [lanes](lanes.md), [worker](worker.md), [confinement](confinement.md) |
 | A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [tries-at-a-store](tries-at-a-store.md), [check-executor](check-executor.md) |
 | Runs are timed on the CPU clock, and a lane samples its speed at drawn moments | [timing-noise](timing-noise.md), [sampling-the-speed](sampling-the-speed.md), [a-calls-cost-in-every-slice](a-calls-cost-in-every-slice.md) |

@@ -4,7 +4,7 @@ Date: 2027-01-10 · Kind: decision · Crate: planner · Status: stands
 
 ## The problem
 
-In `world-outage` on 120 machines, the blocks that were sent from 60 to 70 s waited 21 s at the median in the 25 hot shards, and 8 s in the other 100. Among the hot ones, shard 24 waited 4.5 s longer than shard 0.
+In `world-outage` on 120 machines, the blocks that were sent from 60 to 70 s waited 21 s at the median in the 25 hot shards, and 8 s in the other 100. Among the hot ones, shard 24 waited 4.5 s longer than shard 0. A later run, with tosses, showed both again: 14 s against 7, and 4.7 s.
 
 Each block moves its shard's clock on by 5 s, which was meant to be less than a slot. With slots of a second, every clock is soon as far ahead as it can be. Shards then go round by turns, so those with one block a second get all in, and those with six bear
 the whole backlog. The clocks of all that were served in one height are equal too, and ties went to the lowest shard.
