@@ -56,7 +56,7 @@ An earlier benchmark had only these changes, with the first form of the limit (b
 **So requests still cost in proportion to the backlog,** and at four times the capacity they take two-fifths of the CPU. No part of a request stands out: the runtime, the kernel and the router's layers share it.
 The bound by connections is far away where twelve nodes share a core. On thin lines the gain is within the noise.
 
-**Each change alone** was seen only in single runs on a busy host. The door's limit alone took 380 a second from about 60 delivered to 201, so it is nearly all of the gain.
+**Each change alone** was seen only in single runs on a busy host. Of 380 offered a second, the door's limit alone delivered 201, where three runs without it delivered 60 to 148 on a busier host. So it is probably most of the gain.
 The line's is counted: among ten nodes, backlogs of 2,000 and 8,000 blocks made 1,446 and 6,252 offers a height before, and are now within a quarter of each other.
 
 ## What did not work
