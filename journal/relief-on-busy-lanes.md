@@ -34,6 +34,9 @@ The simulator behaves much like those machines with `core_share = 0.88` and heig
 
 **No p99 moved beyond the noise.** The backlog drains several times as fast, since only what exceeds 84 a second drains it. Longer lists widen the margin by about two runs, so both changes apply only while over two-thirds of the validators have full lanes.
 
+**The plain simulator's `world-outage` got no better, and its median a little worse.** On the five seeds from 741000, the median p99s went from 4.7 / 4.8 s at `0ddbaa07` to 5.2 / 5.4 at `409a5ca2`, and the worst from 5.1 / 7.5 to 5.7 / 7.0.
+A block took 48.0 runs in place of 46.7. The later build also has quicker naming and changes to the door, and I did not separate them.
+
 The last row was aimed at the 5.5 further runs that a real block got after its first seats. The simulator hardly has those, so it could not show a gain.
 
 ## What is left on real machines
