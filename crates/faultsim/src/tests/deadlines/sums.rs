@@ -12,14 +12,16 @@ use crate::{
 use lattice_protocol::VoteKind;
 
 /// Nothing is logged for the 33 s of the hold. The dispute then waits 20 s for the fourth validator,
-/// whose report could save the block. Paths of 300 ms take the rest.
+/// whose report could save the block. Paths of 300 to 400 ms take the rest.
 #[test]
 #[should_panic(expected = "the hold at the era's end made verdicts late")]
 fn known_issue_k12_a_slandered_block_keeps_its_minute_if_the_power_goes_as_an_era_ends() {
-    let [before, after] =
-        [VoteKind::Notarize, VoteKind::Finalize].map(|vote| power_cut_as_an_era_ends(vote, 300));
-    run(&before).expect("it is in time if the power goes one vote sooner");
-    assert_not_late(&after, "the hold at the era's end");
+    for delay in [300, 350, 400] {
+        let [before, after] = [VoteKind::Notarize, VoteKind::Finalize]
+            .map(|vote| power_cut_as_an_era_ends(vote, delay));
+        run(&before).expect("it is in time if the power goes one vote sooner");
+        assert_not_late(&after, "the hold at the era's end");
+    }
 }
 
 /// Nodes listen to each other before their hold, so the wait for the dead must leave room for both.
