@@ -2,7 +2,7 @@
 
 Date: 2027-01-10 · Kind: review · Crate: ci · Status: stands
 
-A tester (a model that wrote none of the code) read the changes to tests, scenarios and CI from `24f34ae4` to `9d21bb25`, and asked of each whether it is as strict as before. It ran none of them.
+A tester (a model that wrote none of the code) read the changes to tests, scenarios and CI from `24f34ae4` to `e039d34b`, and asked of each whether it is as strict as before. It ran none of them.
 Of the large rewrites for carried data, it read the names and assertions. It did not read the deleted tests of a source's process and errands.
 
 ## Looser
@@ -14,7 +14,7 @@ Of the large rewrites for carried data, it read the names and assertions. It did
 | Forty shards that overload a line | It had no replacement. The new one fails the old limits of 80, 80, 170 and 360 s, at 55, 122, 232 and 436 s. Its bound of 1.15 times the line's own time was chosen after those figures were seen | **It stands as a new test of another model, and is no replacement.** Why the old harness was quicker was not traced |
 | Withheld bytes in the fault simulation | It expected three rejections, one of them of a good block | It now expects as many as the same plan has without bytes |
 | The wasmtime scenario | Its objection moved to the first seconds, so no dispute ran on the large code | A second objector is back. It opens no dispute if it has backed the bad block |
-| The fault simulation's last reads | A client now asks again, also after wrong bytes, which used to fail the run | Reported, and open when this was written |
+| The fault simulation's last reads | A client now asks again, also after wrong bytes, which used to fail the run | Wrong bytes fail the run again |
 
 ## As strict
 
@@ -28,4 +28,4 @@ Of the large rewrites for carried data, it read the names and assertions. It did
 | Prepared code that is locked away, and no longer lost | Losing the code must now stop a lane, which has its own test |
 | A snapshot's last run of batches, the survey of distances, and a plot's marks to 0.01 px | Each still fails on the fault that it was written for, by our reading |
 
-Seeds 45000023 and 45700071 were made passing tests once they passed. The second was late again in the next full run, so one timing that passes is weak evidence of a fix.
+Seeds 45000023 and 45700071 were made passing tests once they passed. The second was late again in the next full run, and is now an expected failure on a dozen timings. So one timing that passes is weak evidence of a fix.
