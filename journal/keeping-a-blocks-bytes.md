@@ -92,12 +92,20 @@ file's sync, its renaming and the folder's sync before the receipt. Power cuts a
 | A second upload left a damaged file in place | It was held, as far as anyone knew | It is read first |
 | A disk that refused bytes gave no warning | The warning's reserve knew nothing of the folder's | It is the larger of the two |
 
+## A wiped node
+
+The tester wiped four nodes in turn, each healthy before the next as the runbook asked, and lost a block's data. An undisputed verdict does not say who ran its block, so a node cannot
+know what it had. It now draws by lot, at 35 in `n`, from the accepted blocks that are in their time and that its folder's mark has not passed.
+
+We first thought that this needs a durable note that the node was wiped. The mark is one already: a wiped folder has none, a restored one has an old one, and it stays where it is until
+nothing is owed. The price is that a plain restart also fetches a share of what it missed. Reading the whole period at every start would heal deleted files too, but would double every node's share at an upgrade.
+`/health` does not wait for the bytes, since bytes that are lost would then keep a sound node out of service for an hour. `lattice status --wait` does.
+
 ## What is left
 
 - Nothing compares the sum of the quotas with a node's disk. A first version had only a reserve, so one shard inside its quota could fill a small disk for all.
   Now each shard leaves free a third of what it holds, as a switch shares its buffers. Many large shards together can still leave little.
 - Nothing checks that a validator still holds what it must, and a damaged file is not fetched again unless a block needs it. A block that only liars ran has no honest holder, but such a block's verdict is wrong anyway.
-- A wiped node does not get its files back (K81). The tester wiped four nodes in turn, as the runbook allowed, and lost a block's data. An undisputed verdict does not say who ran its
-  block, so the node cannot know what it had. It could fetch a share by lot, such as 35 in `n` of the accepted blocks in their time, and be unhealthy until then. That was not built.
+- A node that is owed bytes which no one has goes on asking, and warning, until their time is over. Fetching back was tested among four validators only.
 - Newcomers are not handed what leavers keep, so a block that only leavers ran depends on their running on as they are told.
 - A validator that reads a block late, after its verdict, keeps its bytes for only two minutes.

@@ -44,7 +44,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let is_done = |status: &Status| match status.departure {
                 Some(departure) => departure.is_safe(),
                 None if status.is_follower() => matches!(status.health(), Health::Ready { .. }),
-                None => status.is_voting() && status.holds_all_verdicts(),
+                None => {
+                    status.is_voting() && status.holds_all_verdicts() && status.missing_files == 0
+                }
             };
             let caught_up = async || {
                 let status = client.status().await?;

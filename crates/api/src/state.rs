@@ -309,6 +309,11 @@ impl Shared {
         *lock(&self.turned_away) = Some(Instant::now());
     }
 
+    fn missing_files(&self, history: &History) -> u64 {
+        let uncounted = || (self.node.is_ready() && history.ledger().may_keep_bytes()).into();
+        self.node.archive().blocks().owed().unwrap_or_else(uncounted)
+    }
+
     pub fn health(&self) -> HealthReport {
         self.status().into()
     }
@@ -342,6 +347,7 @@ impl Shared {
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),
             verdict_count: header.verdict_count,
             missing_verdicts: self.node.archive().missing(),
+            missing_files: self.missing_files(&history),
             open_blocks: open.clone().count(),
             blocks_awaiting_data: open.clone().filter(|block| block.waits_for_data()).count(),
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),

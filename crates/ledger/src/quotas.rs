@@ -111,6 +111,14 @@ impl Ledger {
         self.blocks.quotas.kept_until_us(closed_us)
     }
 
+    /// False if the time of every accepted block's bytes is surely over, or no block has named any.
+    pub fn may_keep_bytes(&self) -> bool {
+        // A block can wait for long between its logging and its verdict.
+        const LONGEST_WAIT_US: u64 = 3600 * SECOND_US;
+        let is_recent = |it: &Usage| self.kept_until_us(it.paid_us) + LONGEST_WAIT_US > self.now_us;
+        self.blocks.quotas.shards.values().any(is_recent)
+    }
+
     /// Every block that is in the log and has no verdict.
     pub fn undecided_blocks(&self) -> impl Iterator<Item = &Manifest> {
         let waiting = self.waiting_blocks().map(|it| &it.block);

@@ -1,5 +1,7 @@
 //! The store's folder of blocks' bytes, as the carrier and the door use it, and its upkeep.
 
+mod restock;
+
 use crate::Handle;
 use bytes::Bytes;
 use lattice_carrier::{Folder, Key, Later};
@@ -7,7 +9,7 @@ use lattice_ledger::Ledger;
 use lattice_protocol::Manifest;
 use lattice_store::{Archive, BlockFolder, Outlook};
 use std::{io, sync::Arc, time::Duration};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, task::JoinSet};
 
 /// In log time. Each round looks at every file's entry.
 const ROUNDS_APART_US: u64 = 2_000_000;
@@ -68,6 +70,8 @@ pub(crate) fn time_to_keep(folder: &BlockFolder, ledger: &Ledger) -> Duration {
 #[derive(Default)]
 pub(crate) struct Sweeper {
     swept_us: Option<u64>,
+    /// It ends with the node.
+    restocking: JoinSet<()>,
 }
 
 impl Sweeper {
@@ -79,7 +83,14 @@ impl Sweeper {
         {
             return;
         }
-        self.swept_us = Some(now_us);
+        if self.swept_us.replace(now_us).is_none() {
+            let unseen = archive.blocks().first_unseen()..ledger.verdict_count();
+            let is_due = ledger.may_keep_bytes() && !unseen.is_empty();
+            archive.blocks().note_owed(is_due.into());
+            if is_due {
+                self.restocking.spawn(restock::restock(node.clone(), unseen));
+            }
+        }
         if archive.blocks().skip_if_empty(ledger.verdict_count()) {
             return;
         }

@@ -61,6 +61,8 @@ pub struct BlockFolder {
     reading: Mutex<Reading>,
     /// Of the files that it has been given since its opening.
     longest: AtomicU64,
+    first_unseen: u64,
+    owed: Mutex<Option<u64>>,
 }
 
 #[derive(Default)]
@@ -95,6 +97,7 @@ impl BlockFolder {
             };
             spare.map_or(Ok(()), |name| files.remove(&name))?;
         }
+        let first_unseen = reading.next.unwrap_or(0);
         let (holdings, reading) = (Mutex::new(holdings), Mutex::new(reading));
         Ok(Self {
             disk,
@@ -103,6 +106,8 @@ impl BlockFolder {
             naming: Mutex::default(),
             reading,
             longest: AtomicU64::new(0),
+            first_unseen,
+            owed: Mutex::default(),
         })
     }
 
@@ -134,6 +139,26 @@ impl BlockFolder {
     /// On a disk of this size with less free, the largest shard's next file may be refused.
     pub fn needed_free_bytes(&self, total_bytes: u64) -> u64 {
         needed_free(self.longest.load(Relaxed), self.holdings.lock().most_bytes(), total_bytes)
+    }
+
+    /// The first verdict that it had not read when it was opened.
+    pub fn first_unseen(&self) -> u64 {
+        self.first_unseen
+    }
+
+    /// How many parts the node has yet to fetch for those verdicts, once it has looked.
+    pub fn owed(&self) -> Option<u64> {
+        *self.owed.lock()
+    }
+
+    /// While any are owed the mark stays, so that a restart takes the work up again.
+    pub fn note_owed(&self, parts: u64) {
+        *self.owed.lock() = Some(parts);
+    }
+
+    /// For a part that was written after its verdict had been read.
+    pub fn keep(&self, part: &Part, until_us: u64) {
+        self.holdings.lock().keep(part, until_us);
     }
 
     /// Gives only bytes that have the part's root. After a failure the part is not held until it is
@@ -193,6 +218,8 @@ impl BlockFolder {
     /// Notes what the latest verdicts promise, and frees what nothing keeps.
     pub fn tend(&self, outlook: &Outlook) -> io::Result<()> {
         let Some(mut reading) = self.reading.try_lock() else { return Ok(()) };
+        // Before the renaming, which must cover the last that was fetched.
+        let is_owed = self.owed().is_some_and(|parts| parts > 0);
         let is_current = self.read_verdicts(&mut reading, outlook);
         let renamed = self.holdings.lock().misnamed();
         for part in renamed {
@@ -212,7 +239,7 @@ impl BlockFolder {
                 name.map_or(Ok(()), |name| self.files.remove(&name))?;
             }
         }
-        self.move_mark(&mut reading, outlook.now_us)
+        if is_owed { Ok(()) } else { self.move_mark(&mut reading, outlook.now_us) }
     }
 
     /// Says whether it has read them all.

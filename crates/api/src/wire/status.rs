@@ -118,6 +118,10 @@ pub struct Status {
     /// Those of them that the node skipped in order to vote sooner, and has yet to fetch.
     #[serde(default)]
     pub missing_verdicts: u64,
+    /// How many recent blocks' data or codes it has yet to fetch, after a wipe or an absence. It is 1 until
+    /// the node has counted them.
+    #[serde(default)]
+    pub missing_files: u64,
     pub open_blocks: usize,
     pub open_disputes: usize,
     /// The open blocks that wait for their data.

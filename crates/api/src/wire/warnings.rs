@@ -72,6 +72,7 @@ impl Status {
             // While nothing becomes final, blocks pile up however many lanes there are.
             self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
+            self.missing_bytes(),
             self.roster_trouble(),
             self.switch.as_ref().filter(|it| it.leaves_it_behind()).map(<_>::to_string),
             self.refused_program.clone(),
@@ -123,6 +124,13 @@ impl Status {
                 "nothing has become final for {seconds} s: check that {needed} validators are up \
                  and in reach"
             )
+        })
+    }
+
+    fn missing_bytes(&self) -> Option<String> {
+        (self.missing_files > 0 && self.departure.is_none()).then(|| {
+            "the node is fetching its share of recent blocks' data: until then, wipe no other"
+                .into()
         })
     }
 

@@ -79,26 +79,6 @@ async fn a_node_that_has_lost_its_seat_still_serves_what_it_holds() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has lost its copy")]
-async fn known_issue_k81_a_wiped_node_holds_its_bytes_again_once_it_is_ready() {
-    let (mut network, data) = (Network::ready().await, bytes(50_000, 0));
-    let block = sign(&network, (0, 1), &data, &[]);
-    let send = |member| network.client(member).submit_block_with(&block, Some(data.clone()), None);
-    let (first, second) = tokio::join!(send(2), send(3));
-    assert!(first.is_ok() && second.is_ok() && held(&network, 3) == 1);
-    accept(&network, &block, 3).await;
-    network.start_afresh(3).await;
-    // It has taken 80 s on a busy machine, which is too near the limit of `eventually`.
-    let caught_up = async {
-        while !matches!(network.client(3).verdict(0, 1).await, Ok(Some(_))) {
-            tokio::time::sleep(lattice_api::client::RETRY_GAP).await;
-        }
-    };
-    tokio::time::timeout(std::time::Duration::from_secs(600), caught_up).await.unwrap();
-    assert!(held(&network, 3) == 1, "it has lost its copy");
-}
-
-#[tokio::test]
 async fn bytes_may_follow_their_block_even_under_a_key_that_has_since_been_replaced() {
     let (network, data) = (Network::ready().await, bytes(50_000, 0));
     let block = sign(&network, (0, 1), &data, &[]);

@@ -12,6 +12,7 @@ mod leavers;
 mod lost_verdicts;
 mod marks;
 mod piles;
+mod restocking;
 mod sheets;
 mod snapshots;
 mod spares;
