@@ -73,7 +73,8 @@ async fn share_of(node: &Handle, mut unseen: Range<u64>) -> BTreeMap<Key, u64> {
             Vec::from_iter(latest.map_while(|sequence| archive.get(sequence).ok().flatten()))
         });
         let (verdicts, ledger) = (read.await.unwrap_or_default(), node.settled().ledger.clone());
-        let is_over = |closed_us| ledger.kept_until_us(closed_us) <= ledger.now_us();
+        // After a change of the rules, an older block may be kept for longer than a newer one.
+        let is_over = |closed_us| closed_us + ledger.longest_kept_us() <= ledger.now_us();
         if is_over(began_us) {
             break;
         } else if verdicts.is_empty() {
