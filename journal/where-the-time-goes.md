@@ -381,3 +381,19 @@ that it needs, and those over 1.5 times as slow as the median waited 2.5 s for a
 
 **The question.** The reserves are gone, leaders choose windows by the lanes' queues, the door admits what the log carries, and a new leader does not wait. Does the outage's backlog still grow? And are the gaps of 4 s after the heal failed terms? The lost records
 would have shown that, and no smaller network has those heights. The machines and seeds are the same.
+
+One run of each at `4a879f53`. P1 to P7 held, and every bad block was punished. These machines lacked AVX-512, which the earlier ones had. The median host was 37% and 40% busy, and the busiest 82% and 91%.
+
+| p99, disputed / undisputed | `093b0dff` | `4a879f53` | Goal |
+|---|---|---|---|
+| `world-storm` | 4.2 / 3.3 s | 3.7 / 2.9 s | 5 / 2.5 s |
+| `world-outage` | 32.8 / 24.7 s | 14.2 / 16.6 s | 8 / 6 s |
+| A height in each, ms | 340, 540 | 330, 410 | |
+
+In the outage a new block now had 43 to 49 seats, and still spent 4 to 6 s in the log, since the slowest lanes were 2 s behind. So the backlog still grew, by about a quarter of a second each second. After the heal, 60 to 85 machines answered each block for 30 s.
+[Relief on busy lanes](relief-on-busy-lanes.md) and [shorter heights](shorter-heights.md) say what was found in these records.
+
+## The last changes, on new seeds
+
+**The question.** Every run so far used the same two seeds, and the last changes were made from their traces: a backlog goes oldest first, a toss follows a heal, a snapshot comes beside its batches, and far leaders skip their contest. Do the gains hold on other machines' speeds and other blocks?
+The simulator is still two to three times too hopeful for the outage, so this takes the same 120 machines.
