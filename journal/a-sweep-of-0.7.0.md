@@ -53,7 +53,7 @@ every block counted as unserved. The check now excuses none in that case. A mode
 We found no 8 s to cut, short of letting an era begin before the last one is final. Its heights of 2.2 s are outside the envelope, so we could have excused slow heights beside all elections, but that would have loosened other seeds too. Undoing a change until the power
 goes at another height would only have hidden it. So the same seed, with the same limit, is now a test that is expected to fail. **That is a weaker check:** it had to keep the minute before, and its reviewer said so.
 
-Later changes to the planner and the door moved that seed again, and it is back among those that must keep the minute. K12 is not mended by that, and its two written-out stories still show it.
+Later changes to the planner and the door moved that seed into the minute, and we made it a seed that must pass again. That was too soon: further changes brought back its 68 s, and it is an expected failure once more.
 
 The dozen timings of K14's test had all come to be in time. One of 36 further ones is late, at 75.8 s, so the test now begins there. No such dozen includes the seed's own timing, since a plan that resizes takes another seed for its run. 45700071 is still late, and is K70.
 

@@ -397,3 +397,139 @@ In the outage a new block now had 43 to 49 seats, and still spent 4 to 6 s in th
 
 **The question.** Every run so far used the same two seeds, and the last changes were made from their traces: a backlog goes oldest first, a toss follows a heal, a snapshot comes beside its batches, and far leaders skip their contest. Do the gains hold on other machines' speeds and other blocks?
 The simulator is still two to three times too hopeful for the outage, so this takes the same 120 machines.
+
+One run of each at `9d21bb25`, with seeds 9401 and 9402. P1 to P7 held, and all 26 and all 40 bad blocks were punished. The median host was 30% and 37% busy, and the busiest 88% and 84%. The seeds and the machines differ from the last run's, so the two do not separate the last changes from luck.
+
+| Disputed / undisputed | `093b0dff` | `4a879f53` | `9d21bb25`, new seeds | Goal |
+|---|---|---|---|---|
+| `world-storm`, p99 | 4.2 / 3.3 s | 3.7 / 2.9 s | 4.0 / 3.3 s | 5 / 2.5 s |
+| `world-outage`, p99 | 32.8 / 24.7 s | 14.2 / 16.6 s | 10.1 / 10.7 s | 8 / 6 s |
+| A height in each, ms | 340, 540 | 330, 410 | 290, 410 | |
+
+**The outage's gain holds, and the storm's does not.** The storm's heights are shorter, and its undisputed p99 is where it began. Its slowest blocks take 1.1 s to be logged, and then wait about a second for their last answers. It had four failed views.
+
+### The storm
+
+Disputed blocks, 42 traced: waits of 2.78 / 3.97 s, limits of 0.79 / 2.08 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.44 / 0.84 | 0.48 / 0.88 | 0.79 / 1.62 |
+| It is asked to run it | 992 | 0.91 / 1.52 | 0.94 / 1.97 | 1.30 / 2.53 |
+| It has the data | 992 | 1.06 / 1.67 | 1.16 / 2.17 | 1.57 / 2.76 |
+| A lane begins | 990 | 1.06 / 1.67 | 1.19 / 2.17 | 2.02 / 3.10 |
+| The lane answers | 952 | 1.37 / 2.39 | 1.73 / 3.50 | 2.63 / 4.25 |
+| It sees its answer in the log | 143 | 1.61 / 2.70 | 1.96 / 2.93 | 2.13 / 3.09 |
+| It sees the class | 993 | 1.80 / 2.82 | 1.82 / 3.01 | 2.13 / 3.46 |
+| It sees the dispute | 993 | 1.80 / 2.82 | 1.82 / 3.01 | 2.13 / 3.46 |
+| It reports | 951 | 1.39 / 2.55 | 1.73 / 3.51 | 2.63 / 4.13 |
+| It sees its report in the log | 667 | 1.87 / 2.83 | 2.11 / 3.38 | 2.35 / 3.76 |
+| It sees the verdict in the log | 993 | 2.47 / 3.72 | 2.50 / 3.76 | 2.93 / 4.10 |
+| The client has the verdict | | | | 2.78 / 3.97 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.46 | 0.47 |
+| Waiting to be asked | 0.45 | 0.48 |
+| Fetching data | 0.15 | 0.18 |
+| Waiting for a lane | 0.02 | 0.08 |
+| Running, or sharing its lane | 0.40 | 0.86 |
+| Waiting to be allowed to report, or running on | 0.04 | 0.05 |
+| Done, and waiting for others | 0.43 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.94 | 1.74 |
+
+Undisputed blocks, 179 traced: waits of 1.82 / 3.15 s, limits of 0.68 / 1.14 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.44 / 1.11 | 0.50 / 1.25 | 0.79 / 1.76 |
+| It is asked to run it | 42 | 0.44 / 1.15 | 0.54 / 1.48 | 0.69 / 2.08 |
+| It has the data | 42 | 0.60 / 1.29 | 0.74 / 1.65 | 0.90 / 2.30 |
+| A lane begins | 42 | 0.61 / 1.30 | 0.77 / 1.67 | 0.98 / 2.22 |
+| The lane answers | 42 | 0.67 / 1.39 | 0.90 / 1.72 | 1.13 / 2.37 |
+| It sees its answer in the log | 36 | 1.06 / 1.89 | 1.21 / 2.17 | 1.25 / 2.27 |
+| It sees the verdict in the log | 993 | 1.50 / 2.92 | 1.55 / 2.97 | 1.81 / 3.60 |
+| The client has the verdict | | | | 1.82 / 3.15 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.48 | 0.51 |
+| Waiting to be asked | 0.02 | 0.15 |
+| Fetching data | 0.15 | 0.20 |
+| Waiting for a lane | 0.01 | 0.09 |
+| Running, or sharing its lane | 0.07 | 0.17 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 0.23 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.92 | 1.45 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 45.8 | 63.5 | 74.3 |
+| A core, beside the lanes | 15.1 | 18.0 | 22.9 |
+| The uplink sending | 3.3 | 5.6 | 11.6 |
+| The disk syncing | 2.3 | 3.6 | 25.1 |
+
+### The outage
+
+Disputed blocks, 63 traced: waits of 4.84 / 10.09 s, limits of 0.78 / 2.09 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 748 | 1.14 / 7.01 | 1.21 / 7.52 | 1.41 / 18.40 |
+| It is asked to run it | 747 | 1.57 / 8.34 | 1.86 / 8.44 | 2.10 / 18.40 |
+| It has the data | 747 | 1.75 / 8.50 | 2.01 / 8.64 | 2.26 / 18.63 |
+| A lane begins | 744 | 1.86 / 8.53 | 2.10 / 8.71 | 3.36 / 18.63 |
+| The lane answers | 743 | 2.29 / 8.74 | 2.97 / 9.09 | 4.32 / 18.89 |
+| It sees its answer in the log | 387 | 3.12 / 9.28 | 3.30 / 9.35 | 3.78 / 9.52 |
+| It sees the class | 748 | 3.11 / 9.30 | 3.44 / 9.37 | 3.77 / 18.78 |
+| It sees the dispute | 748 | 3.11 / 9.30 | 3.44 / 9.37 | 3.77 / 18.78 |
+| It reports | 742 | 2.29 / 8.74 | 3.00 / 9.09 | 4.32 / 18.89 |
+| It sees its report in the log | 672 | 3.21 / 9.29 | 3.60 / 9.35 | 4.06 / 9.52 |
+| It sees the verdict in the log | 748 | 4.45 / 9.73 | 4.54 / 52.08 | 4.83 / 65.04 |
+| The client has the verdict | | | | 4.84 / 10.09 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 1.60 | 1.68 |
+| Waiting to be asked | 0.59 | 0.64 |
+| Fetching data | 0.16 | 0.19 |
+| Waiting for a lane | 0.05 | 0.17 |
+| Running, or sharing its lane | 0.48 | 0.84 |
+| Waiting to be allowed to report, or running on | 0.06 | 0.19 |
+| Done, and waiting for others | 0.54 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 1.09 | 1.79 |
+
+Undisputed blocks, 211 traced: waits of 5.78 / 10.60 s, limits of 0.70 / 1.07 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 986 | 1.17 / 6.51 | 1.32 / 11.25 | 1.60 / 19.71 |
+| It is asked to run it | 52 | 1.20 / 6.54 | 1.56 / 11.26 | 2.20 / 15.40 |
+| It has the data | 52 | 1.39 / 6.70 | 1.79 / 11.48 | 2.35 / 15.50 |
+| A lane begins | 49 | 1.98 / 7.55 | 3.63 / 11.03 | 4.58 / 17.21 |
+| The lane answers | 49 | 2.15 / 7.69 | 3.90 / 10.75 | 4.86 / 17.31 |
+| It sees its answer in the log | 45 | 2.85 / 8.53 | 4.32 / 9.25 | 4.89 / 9.78 |
+| It sees the verdict in the log | 986 | 5.37 / 10.20 | 5.51 / 12.61 | 5.72 / 53.43 |
+| The client has the verdict | | | | 5.78 / 10.60 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 1.85 | 2.05 |
+| Waiting to be asked | 0.11 | 0.26 |
+| Fetching data | 0.16 | 0.18 |
+| Waiting for a lane | 0.72 | 1.86 |
+| Running, or sharing its lane | 0.13 | 0.23 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 1.18 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 1.02 | 1.54 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 53.8 | 84.5 | 90.3 |
+| A core, beside the lanes | 20.3 | 25.2 | 30.1 |
+| The uplink sending | 3.4 | 6.3 | 11.7 |
+| The disk syncing | 1.6 | 3.1 | 11.7 |
+
+### What stands in the way now
+
+The median block of the outage waits 1.2 s to be logged and 4.2 s in the log. Its last tenth of machines wait 1.9 s for a lane, while the mean lane is 54% busy over the run. So the slowest lanes are still the bottleneck, at 54 runs a block against the 44 that it needs.
