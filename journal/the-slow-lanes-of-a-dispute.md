@@ -83,7 +83,20 @@ The disputed ranges overlap, and **the undisputed wait is worse in every pair.**
 The second column has all of the release's other changes too. We did not find which costs that CPU. In the simulator the ledger and the plan together take 1.2 ms of a height, which would be about 3 of the 22 cores.
 [Signatures on four threads](shorter-heights.md) and [tosses](tosses.md) are suspects, and neither was timed alone on this host.
 
-The median dispute's traces give 0.6 to 0.9 s for the log to bring the block, 0.6 to 0.8 s until a lane is asked, and 0.5 to 0.9 s in its queue. The last tenth of the reporters wait 0.9 to 1.9 s for a lane, and run for 2.6 to 3.0 s.
+The threads were then taken out. We repeated the runs on the same seeds with `1f161453`, which has further changes too.
+
+| | 0.6.0 | `1f161453` |
+|---|---|---|
+| Disputed p99, s | 15.5, 19.6, 13.2 | 13.9, 14.1, 13.3 |
+| Disputed median | 7.1, 10.6, 6.4 | 6.7, 8.6, 5.2 |
+| Undisputed p99 | 7.4, 10.1, 5.8 | **7.9, 11.2, 8.6** |
+| Cores beside the lanes | 20.3, 19.5, 19.0 | **21.1, 21.0, 20.5** |
+| From a batch's arrival to its vote, ms | 177, 180, 138 | **226, 235, 179** |
+
+The median dispute is quicker in each pair. But 0.6.0's own p99 on one seed moved from 14.9 to 19.6 s between the two sets, so we claim no gain, and the earlier 19.5 against 17.3 s was within that noise too.
+About half of the further CPU is gone. The undisputed p99 is still longer in every pair, and its cause is not found.
+
+In the first set, the median dispute's traces give 0.6 to 0.9 s for the log to bring the block, 0.6 to 0.8 s until a lane is asked, and 0.5 to 0.9 s in its queue. The last tenth of the reporters wait 0.9 to 1.9 s for a lane, and run for 2.6 to 3.0 s.
 Heights average over 550 ms there, and idle lanes then join nothing.
 
 ## What is left is the lanes' capacity
