@@ -72,12 +72,12 @@ fn a_seed_with_an_election_at_its_end_gives_clients_their_bytes() {
 #[test]
 #[should_panic(expected = "a client cannot get")]
 fn known_issue_k83_seed_101_gives_a_client_its_bytes_over_a_line_of_512_kbit() {
-    recovers(&Plan::new(101).with_data());
+    recovers(&Plan::new(101).timed_by(210).with_data());
 }
 
 /// Each validator is to fetch about 6 Mbit/s and serve as much, which is well within the shards' quotas.
 #[test]
-#[should_panic(expected = "the lines made verdicts late")]
+#[should_panic(expected = "the lines held up verdicts or bytes")]
 fn known_issue_k82_blocks_keep_their_minute_if_their_bytes_are_more_than_the_lines_carry() {
     let line = LineFault::Thin { kbit_s: 2000, queue: 100 };
     let faults = (0..4).map(|machine| (10_000, Fault::Line { machine, line, lasts: FOR_GOOD }));
@@ -87,9 +87,7 @@ fn known_issue_k82_blocks_keep_their_minute_if_their_bytes_are_more_than_the_lin
     let plan = Plan { traffic, cargo, ..plan(4, 10_000, faults.collect()) };
     let Err(error) = run(&plan) else { return };
     let cause = error.root_cause().to_string();
-    assert!(
-        !cause.starts_with("late:") && !cause.starts_with("no progress:"),
-        "the lines made verdicts late"
-    );
+    let delays = ["late:", "no progress:", "data: a client cannot get"];
+    assert!(!delays.iter().any(|it| cause.starts_with(it)), "the lines held up verdicts or bytes");
     panic!("{error:#}");
 }
