@@ -2,7 +2,7 @@
 
 `python journal/index.py` writes this page.
 
-[api](#api) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [protocol](#protocol) · [rules](#rules) · [store](#store) · [testnet](#testnet)
+[api](#api) · [carrier](#carrier) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [protocol](#protocol) · [rules](#rules) · [store](#store) · [testnet](#testnet)
 
 ## api
 
@@ -67,6 +67,16 @@
 
 - 2027-01-10 [What a network serves at 250 verdicts a second](serving-250-a-second.md)
 
+## carrier
+
+### Key decisions
+
+- 2027-01-10 [Blocks' data travels in plain parts, through three keepers each](carrying-the-data.md)
+
+### Reviews
+
+- 2027-01-10 [An hour against carried data](an-hour-against-carried-data.md)
+
 ## checker
 
 ### Key decisions
@@ -126,6 +136,7 @@
 - 2027-01-09 [Third review of the tests and checks that changed in 0.6.0](third-review-of-the-checks-for-0.6.0.md)
 - 2027-01-10 [A review of the checks that changed for 0.7.0](review-of-the-checks-for-0.7.0.md)
 - 2027-01-10 [A second review of the checks that changed for 0.7.0](second-review-of-the-checks-for-0.7.0.md)
+- 2027-01-10 [A third review of the checks that changed for 0.7.0](third-review-of-the-checks-for-0.7.0.md)
 
 ## cli
 
@@ -245,16 +256,14 @@
 - 2027-01-06 [A workload that waits for memory, and lanes too noisy to check](noisy-lanes.md)
 - 2027-01-06 [The executor in a worker process](worker.md)
 - 2027-01-08 [Checking an executor before a launch](check-executor.md)
-- 2027-01-08 [Fetching a block's data on demand](data-on-demand.md)
 - 2027-01-08 [What a lane says under protocol 5](lanes-under-bands.md)
-- 2027-01-09 [One block's data ended every node](source-that-ended-its-node.md)
 - 2027-01-09 [A change of speed in mid-block made a 4 s block read as 0 ms](speed-changes-in-mid-block.md)
 - 2027-01-10 [A changed probe moved the time limits](a-changed-probe.md)
 - 2027-01-10 [An executor's version, settings and folder](a-second-release-of-an-executor.md)
 - 2027-01-10 [Confining the workers](confinement.md)
+- 2027-01-10 [Lanes are handed a block's bytes, and `DataSource` is gone](handing-over-the-bytes.md)
 - 2027-01-10 [Code is prepared outside a block's time](preparing-code.md)
 - 2027-01-10 [Sampling the speed by the clock](sampling-the-speed.md)
-- 2027-01-10 [How a node spends its tries on a store](tries-at-a-store.md)
 
 ### Fixes that were undone
 
@@ -286,17 +295,13 @@
 - 2027-01-09 [A fine clock was taken for a coarse one](a-fine-clock-taken-for-coarse.md)
 - 2027-01-09 [`check-executor` deleted a running node's downloads](check-that-swept-downloads.md)
 - 2027-01-09 [Stores that hung shut the door on idle lanes](door-shut-by-waits-for-data.md)
-- 2027-01-09 [A source that hung showed no fault](hanging-source-without-a-fault.md)
 - 2027-01-09 [Shards that began to hang at once cost the others their minute](hangs-in-a-row.md)
 - 2027-01-09 [Late data ended sound workers on a quorum at once](late-data-ended-sound-workers.md)
 - 2027-01-09 [The breach of P7 at a jitter of 0.25](noise-beside-a-liar.md)
-- 2027-01-09 [Second instances of a data source broke sources that 0.5.0 ran](one-instance-of-a-source.md)
-- 2027-01-09 [Four ways in which a data source failed all shards](one-shards-data-stopped-the-source.md)
 - 2027-01-09 [One hung `release` stopped all releases](release-that-hung.md)
 - 2027-01-09 [With several lanes, a second try ran in an equally worn worker](second-try-in-a-worn-worker.md)
 - 2027-01-09 [A stuck lane among four cost good blocks](stuck-lane-among-four.md)
 - 2027-01-09 [A block that looped as its run was dropped was accepted](untimed-teardown.md)
-- 2027-01-09 [The wasm example gave up on sound producers](wasm-example-gave-up-on-producers.md)
 - 2027-01-09 [`check-executor` passed executors that hurt a network](what-check-executor-passed.md)
 - 2027-01-09 [A full worker, or a lane without one, got good blocks rejected](workers-that-blamed-the-block.md)
 - 2027-01-10 [A call's cost is measured in every slice](a-calls-cost-in-every-slice.md)
@@ -325,17 +330,24 @@
 - 2027-01-07 [Seven validators refused a good block without asking the seventh](the-seventh-voice.md)
 - 2027-01-07 [Forgers could still get a witness slashed](witnesses-lean.md)
 - 2027-01-08 [No one answered a block of about `overrun`](a-camp-across-overrun.md)
+- 2027-01-08 [Fetching a block's data on demand](data-on-demand.md)
 - 2027-01-08 [Lying hints had a good block refused](outvoted-in-a-sample.md)
 - 2027-01-08 [Executors whose work is done in another process](sleeping-executors.md)
 - 2027-01-08 [A tiny reading was signed alone](tiny-readings-signed-alone.md)
 - 2027-01-09 [An outage during a backlog's first fetch got the whole backlog rejected](an-outage-made-a-line-look-quick.md)
 - 2027-01-09 [Calls of a millisecond made a good block endless](calls-that-cost-more-than-their-units.md)
+- 2027-01-09 [A source that hung showed no fault](hanging-source-without-a-fault.md)
 - 2027-01-09 [Many waking neighbours made a sound lane look asleep](many-waking-neighbours.md)
+- 2027-01-09 [Second instances of a data source broke sources that 0.5.0 ran](one-instance-of-a-source.md)
+- 2027-01-09 [Four ways in which a data source failed all shards](one-shards-data-stopped-the-source.md)
 - 2027-01-09 [The node's own queue of fetches got good blocks rejected](own-queue-blamed-on-the-block.md)
 - 2027-01-09 [Good blocks were rejected when a later fetch was served first](requests-out-of-order.md)
+- 2027-01-09 [One block's data ended every node](source-that-ended-its-node.md)
 - 2027-01-09 [Speeds that flicker were misread both ways](speeds-that-flicker.md)
 - 2027-01-09 [A node that had been away passed on blocks whose store was sound](time-that-a-node-missed.md)
 - 2027-01-09 [A wait behind the node's other fetches counted as the block's time](turns-at-a-store.md)
+- 2027-01-09 [The wasm example gave up on sound producers](wasm-example-gave-up-on-producers.md)
+- 2027-01-10 [How a node spends its tries on a store](tries-at-a-store.md)
 
 ## faultsim
 
@@ -449,6 +461,7 @@
 - 2027-01-10 [Reports before a dispute opens](early-reports.md)
 - 2027-01-10 [Parents and heads: only an acceptance waits](parents-and-heads.md)
 - 2027-01-10 [Lack of data is never a verdict](parking.md)
+- 2027-01-10 [Tosses: a skip list that counts at once](tosses.md)
 
 ### Fixes that were undone
 
@@ -503,6 +516,8 @@
 - 2027-01-09 [A block near twice the limit waited five minutes](tie-near-twice-the-limit.md)
 - 2027-01-09 [A checker's timeout got no dispute](timeout-without-a-dispute.md)
 - 2027-01-09 [Few checkers among many validators let a third fill a sample](too-few-checkers.md)
+- 2027-01-10 [A handover gave a silent liar a second window](a-window-for-a-newcomer.md)
+- 2027-01-10 [Seed 565 is late, and one mend failed](seed-565.md)
 
 ### Reviews
 
@@ -570,6 +585,7 @@
 - 2027-01-08 [Whole nodes that follow a changing set of seats](nodes-that-follow-the-seats.md)
 - 2027-01-08 [A canvass that costs each voter the same in any network](sampled-canvass.md)
 - 2027-01-09 [A voter's folder did not show what it had helped to make final](finalize-votes-wait-for-the-journal.md)
+- 2027-01-10 [A backlog must not make heights dearer](a-backlog-that-costs-nothing.md)
 - 2027-01-10 [Files of 0.5.0 or earlier are not believed alone](files-that-are-not-believed-alone.md)
 - 2027-01-10 [Going on past lost hashes](going-on-past-lost-hashes.md)
 - 2027-01-10 [A node that is behind fetches headers first, and then batches from many peers](headers-first.md)
@@ -578,6 +594,7 @@
 - 2027-01-10 [One standing for the node, and one owner of a submission](one-standing.md)
 - 2027-01-10 [Followers prove a continuation, and so do partly retired keys](proof-of-a-continuation.md)
 - 2027-01-10 [Sheets: one signature for a validator's unlogged vouches](sheets.md)
+- 2027-01-10 [What a height waits for among 1,023 validators](shorter-heights.md)
 - 2027-01-10 [A staged program takes over at a handover](staged-programs.md)
 - 2027-01-10 [A flood delays a hold, and no longer hides a witness](strangers-wait-in-turn.md)
 - 2027-01-10 [The journal holds each batch's verdicts](verdicts-in-the-journal.md)
@@ -645,6 +662,7 @@
 
 - 2027-01-08 [Review of the courier, the record's handovers and the leavers](review-of-the-courier.md)
 - 2027-01-10 [A second hour against 0.7.0: sheets, early reports, windows and short terms](a-second-hour-against-0.7.0.md)
+- 2027-01-10 [A third hour against 0.7.0: chains, prepared code, and three claims of impossibility](a-third-hour-against-0.7.0.md)
 - 2027-01-10 [An hour against 0.7.0's history, data and edges](an-hour-against-0.7.0.md)
 
 ### Replaced since
@@ -775,12 +793,17 @@
 - 2027-01-08 [Where the slowest blocks wait](the-slowest-blocks.md)
 - 2027-01-08 [A wait for data is no slow machine](waiting-for-data.md)
 - 2027-01-09 [Slow errors and slow starts starved other shards](charging-for-wasted-lane-time.md)
+- 2027-01-10 [Leaders choose windows by their queues](choosing-windows.md)
 - 2027-01-10 [Crews before seats, and what did not help](crews-before-seats.md)
+- 2027-01-10 [Relief on busy lanes, and after a heal](relief-on-busy-lanes.md)
+- 2027-01-10 [What the slow lanes do in a dispute](the-slow-lanes-of-a-dispute.md)
+- 2027-01-10 [Shards that keep their usual pace share a backlog](who-bears-a-backlog.md)
 - 2027-01-10 [Work that follows capacity, and why an outage is still slow](work-that-follows-capacity.md)
 
 ### Fixes that were undone
 
 - 2027-01-08 [Liars use the rule that spares the lured to get good blocks rejected](a-spared-liar.md)
+- 2027-01-10 [Reserves for a block's stragglers gained nothing on machines](reserves-for-stragglers.md)
 
 ### Bugs
 
@@ -862,6 +885,7 @@
 - 2027-01-09 [`reset` deleted another seat's data folder](reset-of-another-seats-folder.md)
 - 2027-01-09 [One lost verdict kept all others from coming back](salvaging-old-verdicts.md)
 - 2027-01-10 [A rival's backup cannot always be told from the node's own](a-rivals-backup.md)
+- 2027-01-10 [Taking, rationing and keeping a block's bytes](keeping-a-blocks-bytes.md)
 - 2027-01-10 [Serving only what the certified root proves](serving-what-the-root-proves.md)
 
 ### Bugs
