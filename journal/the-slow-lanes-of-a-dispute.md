@@ -60,7 +60,8 @@ In `silent-third`'s six tuning seeds the slashes fell from 9,802 to about 9,300,
 
 **`realistic` had not become slower.** On twelve seeds from 100, the mean p99 is 5.89 s in 0.6.0, 5.73 s before these changes and about 5.35 s after. Single seeds of 0.6.0 range from 4.9 to 6.6 s, so the step from 5.2 to 5.8 on five seeds was probably chance.
 
-**One seed of `silent-objectors` got much worse.** In 424200 the undisputed p99 is 49 s, where it was 5. From 15 to 100 s few blocks get a class, and the silent third is no longer written off. The changes above, put alone on the earlier commit, also gave such a seed among those five, so they are the likely trigger. We did not find which.
+**One seed of `silent-objectors` got much worse.** In 424200 the undisputed p99 is 49 s, where it was 5. From 15 to 100 s few blocks get a class, and the silent third is no longer written off. We put the changes alone on the earlier commit, and ran those five seeds. **Letting only the front vote is the likely trigger:** it stalled one seed alone, and two with the other changes. Those alone stalled none, nor did the earlier commit.
+`the-slow-lanes-of-a-dispute-all-vote.patch` takes it out, at the price of 650 more readings for each false objection. It came too late to be built or run.
 In the other seeds the open disputes rise to 240 and new blocks get their classes. In this one they stay near 60, which fits W5's rule that a short block's dispute goes before all blocks less than 10 s older.
 That rule is older, and five seeds do not show that it never did this before. It is open, as a part of K10.
 
