@@ -28,3 +28,8 @@ None of these has been reviewed.
 | K14's expected failure | Its dozen timings were all in time. One of the next 17 or so is late, at 72 s | The dozen begins there |
 | K83's expected failure | Seed 101 passed once wiped nodes fetched bytes back. One of 16 other timings fails | It has that timing |
 | K82's expected failure | Its verdicts were in time, and a client then got no bytes | It expects either. So no test shows K82's late verdicts |
+
+## A fork that was not reported
+
+In CI on `9d21bb25`, `a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs` failed. Its node came back at height 160, beside three that had begun anew, and for 300 s it only said that finality had stalled. It had passed on `ed01a387`, and the node reported the fork in all of 14 further runs, each of which took 185 s.
+Only that node's log was kept, so we do not know whether the others had reached its height. It is K84, and has no test that is expected to fail.
