@@ -30,6 +30,8 @@ With its own 40 validators, and with Lattice carrying the data and code, it ran 
 slashed, every promise held, and a client proved the head of slot 201. Forty compilers at once made the median wait 54.2 s and the longest 70.5 s, of which 59.5 s counted against the minute.
 Without the upgrade and the invalid block, on a host that was 94% busy, the median was 0.6 s and the p99 8.6 s.
 
+On an idle host of 32 cores, a dev build of `5413e0b9` ran it once with 40 validators. The median wait was 0.5 s and the p99 8.4 s. Every promise held, the invalid block's backers and one false objector were slashed, and a client proved the head of slot 225.
+
 **The false objector** objected in neither of the first two runs. We suspected that 15 ms blocks are accepted before an objection lands, but it objected in six of seven further runs, also on such blocks. In the
 seventh it had been drawn to back the invalid block, and was on the bench, from which no one opens a dispute. That happens in about one run in five among 20, so it may not explain both of the first
 two, whose records are gone. The objection now comes before that block, and CI asserts its slash.
