@@ -23,6 +23,7 @@ Json = dict[str, Any]
 READERS = 8
 FETCHERS = 200
 TRIES = 5
+PATIENCE_S = 30
 
 
 def get(url: str, timeout_s: float) -> bytes | None:
@@ -59,10 +60,18 @@ def watch(nodes: list[str], record: Path, seconds: float) -> None:
 
 
 def history(node: str, count: int) -> Iterator[Json]:
-    start = 0
-    while start < count and (verdicts := page(node, start, timeout_s=20)):
+    """Ends early only if the node gives nothing for a while, since it may be catching up."""
+    start, end = 0, time.monotonic() + PATIENCE_S
+    while start < count and time.monotonic() < end:
+        verdicts = page(node, start, timeout_s=20)
         yield from verdicts
         start += len(verdicts)
+        if verdicts:
+            end = time.monotonic() + PATIENCE_S
+        else:
+            time.sleep(1)
+    if start < count:
+        print(f"{node} gave nothing from verdict {start}", flush=True)
 
 
 def tries_for_data(nodes: list[str], verdict: Json) -> int | None:
