@@ -90,7 +90,7 @@ pub struct Testimony {
     pub handovers: Vec<Handover>,
     /// Of the era that the handovers lead to.
     pub finality: Option<Finality>,
-    /// Proof that the node's history was given up, as `docs/formats.md` has it. It comes alone.
+    /// Proof that the node's history was given up, as `courier/letter.rs` in `lattice-node` has it. It comes alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub continued: Option<Continuation>,

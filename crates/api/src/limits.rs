@@ -1,4 +1,4 @@
-//! What one client may cost a node. `docs/api.md` states each of these.
+//! What one client may cost a node. `docs/api.md` states those that a client can meet.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Measures a real `lattice follow` process, and checks every answer that it gives.
 //!
 //! Its upstream runs here, on a validator's routes and limits, and certifies made-up verdicts with
-//! the keys of a whole quorum. `docs/followers.md` has the commands and the figures.
+//! the keys of a whole quorum. `journal/streams-that-resume-together.md` has commands and figures.
 
 #[path = "../../store/examples/common/mod.rs"]
 mod common;

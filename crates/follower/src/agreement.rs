@@ -1,4 +1,17 @@
-//! How upstreams' answers to one submission combine (`docs/followers.md` has the table).
+//! How upstreams' answers to one submission combine.
+//!
+//! The first row that fits gives the answer.
+//!
+//! | One upstream | The other | The follower |
+//! |---|---|---|
+//! | 202 without a `hint` | Anything | The same |
+//! | 503 `busy` | Anything | 503 `busy` |
+//! | 403, 404 `unknown-block`, 409 or 422 | The same `code` | That refusal |
+//! | Such a refusal | Anything else, or nothing | 503 `catching-up` |
+//! | 200, or a `hint` | The same, another error, or nothing | That as its `hint` |
+//! | `counted` | `repeat`, not `conflicting` | The `hint` is `repeat` |
+//! | `late` | `repeat`, not `conflicting`, or an `uncertain` `late` | The `hint` is an `uncertain` `late` |
+//! | Anything | Anything | 503 `catching-up` |
 
 use crate::upstream::Failure;
 use lattice_api::wire::{ErrorBody, ErrorCode, Hint, Outcome, WaitsFor};

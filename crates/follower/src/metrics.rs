@@ -1,4 +1,4 @@
-//! Prometheus metrics. Those that a validator has too keep their names. `docs/followers.md` lists them.
+//! Prometheus metrics. Those that a validator has too keep their names.
 
 use lattice_api::{
     following::UpstreamState,

@@ -3,6 +3,27 @@
 //! A block is accepted only if its parent is its shard's head, and it then becomes the head. It is judged
 //! at once all the same, and only its acceptance waits. A child has a later slot than its parent, so one
 //! pass in the order of slots closes a chain of any length.
+//!
+//! - **H1** A block is accepted only if its parent is its shard's head, in slot, digest and result.
+//!   It then becomes the head. In a shard without a head, a block is accepted only if it names no
+//!   parent. Of rivals that can be accepted in one height, the earliest slot wins.
+//! - **H2** A shard with a head admits only blocks that name a parent in an earlier slot, and a
+//!   shard without one admits none that do. A child is admitted once its parent's slot has been
+//!   taken, in the same height or before, or is no later than the head's.
+//! - **H3** An undisputed block that its votes have accepted waits for its parent's verdict, and
+//!   gets its own in the same height. Meanwhile it takes no answers and no place. A shard admits no
+//!   block while 512 wait, or while they have 2,048 reports.
+//! - **H4** A dispute that would accept its block stays open until the parent's verdict, and no
+//!   lane is asked about it. It slashes in the block's verdict, also if that is an orphan's. Its
+//!   opener can open no other dispute meanwhile.
+//! - **H5** A block that can no longer be next is rejected as an orphan at once, and costs its
+//!   producer no place. It stays open only for a dispute, for a bad class that awaits an objection,
+//!   or for an objection that may open a dispute, unless it lacks its data. Its descendants do not
+//!   wait for that.
+//! - **H6** A block lapses with its ancestor, and can be sent again after it. A disputed one gets
+//!   its verdict all the same, as an orphan if its ancestor is not back by then. One that lapses
+//!   from H3's wait is judged anew, and is lost if it had a report. If the ancestor is lost, or the
+//!   head has passed its slot, its descendants are orphans.
 
 use crate::{Class, Effects, Lapsed, Ledger, OpenBlock, blocks::Blocks, objects, shard::SlotState};
 use lattice_protocol::{BlockRef, Evidence, HeadChange, Manifest, Parent};

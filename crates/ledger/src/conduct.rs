@@ -1,5 +1,10 @@
 //! How often each validator's votes went against their blocks' classes (N7). A reading stakes nothing,
 //! since an honest machine can be wrong in any way. So a lie told in one must at least show.
+//!
+//! - **N7** When a block closes with a clear winner, each vote that did not help its class is
+//!   *outvoted*. A vote that lies more than `slash_factor` from enough others is *refuted*. Eight
+//!   refuted votes of one kind raise a flag, and four votes that agree make up for one. Blocks near
+//!   a limit flag no one, and nor does missing data.
 
 use crate::{Class, OpenBlock, SECOND_US, Vote, margins::is_borne_out, near_limit_us};
 use lattice_protocol::{Factor, Finding, Rules, Side, ValidatorId};

@@ -3,6 +3,17 @@
 //! A dispute's class, opening and band would each cost a height if lanes could report only after them.
 //! So the ledger keeps such reports, and admits them anew once the block has a band and a dispute. They
 //! are no first version until then, so one that a liar brings from a lost batch does no harm.
+//!
+//! - **N5** A guarded report is admissible only once its block has a band, and only inside it. One
+//!   that is refused is neither a first version nor an offence.
+//!   - So that a dispute's class, opening and quorum need no heights of their own, the ledger keeps
+//!     each validator's first *early* report on a block that has a plain one. It keeps an approval
+//!     only if the block has an objection. An early objection replaces a shallower report.
+//!   - An early report that is `invalid`, or `unfinished` past 1.4 × `back_limit`, counts as a
+//!     pass. No other is a vote.
+//!   - An early objection opens a bad block's dispute as soon as the block has its class and
+//!     backers. Once a block has both a band and a dispute, its early reports count if they are
+//!     admissible then, and are otherwise dropped.
 
 use crate::{Effects, Ledger, OpenBlock, Vote, admission::Action, near_limit_us};
 use lattice_protocol::{BlockRef, Entry, Evidence, Finding, Reading, Report, Rules, Signed};

@@ -1,4 +1,48 @@
 //! Motions, their approvals, and the heights at which they take effect (G1 to G5, G8, G11).
+//!
+//! - **G1** A motion has at most 16 changes. It has its seat's next serial number, so none counts
+//!   twice. It states which open motion it replaces and which rules it amends, and counts only
+//!   while these *premises* are true. A new key must never have been a validator's, and a seat that
+//!   changes its own keys must prove that it has them. A seat can have one open motion that states
+//!   an expiry, as a roster's do, and one that does not.
+//! - **G2** A motion that changes only its author's keys and address passes at once. It is refused
+//!   while those keys are already changing, or the seat is to be vacated. Every change lengthens
+//!   all later proofs, so a seat may make four such motions, and earns one back each week.
+//! - **G3** Any other motion is *approved* by `q` seats, and stays so however the seats change. It
+//!   passes once each new operator's node has signed its *arrival*. It is dropped after 30 days or
+//!   at an earlier expiry that it names, when its author withdraws or replaces it, or when another
+//!   motion leaves it outside G11.
+//!   - It is also dropped when a motion passes that changes anything that it changes: the rules, a
+//!     shard, or a seat's keys, address or stake. A change of a seat's operator drops every motion
+//!     about that seat.
+//!   - From the passing of such a change until its handover, a new motion about that seat is
+//!     refused.
+//!   - A *rescue* takes a seat from its present key. It outlives that seat's own rotations and
+//!     moves, or a thief could shake it off. `approve` and `pending` then say that the keys have
+//!     changed, so ask the operator before you sign.
+//! - **G4** A motion that has passed takes effect after the next height that is a multiple of 64
+//!   and at least 16 away, or 48 with new keys. Motions keep their order. If that height falls in a
+//!   hold, they wait another 64, and those that vacate seats must pass again.
+//! - **G5** That height ends the era. A key that loses its seat also loses its open motion and its
+//!   approvals, except where the motion is already approved. The seat's next operator can neither
+//!   withdraw nor replace such a motion.
+//! - **G8** A seat that a quorum gives to new keys is a novice until it signs that it has the
+//!   history. An arrival waits while it would make over `f` seats novices, unless it only replaces
+//!   novices. So `q` seats have the history, but for lost disks and `--keys`, which never waits. A
+//!   leaver is released only by `q` who hold its history now.
+//! - **G9** An added shard has the next number, or is a retired one. A retired shard takes no new
+//!   block and no new producer.
+//! - **G10** A change of stake adds or subtracts an amount, down to zero. It names its seat's
+//!   *revision*, which rises with each such change and each new operator. So it counts only once,
+//!   and never reaches the next operator. A roster marks its motions as a *payroll*, and only those
+//!   use up its numbers.
+//! - **G11** A motion takes seats from at most `f` operators, brings at most `f` of the resulting
+//!   set, and does not both add and vacate seats. A new size must not break a limit on `backers`
+//!   and `checkers` that held before, nor let liars fill a sample. A network that is within all the
+//!   limits on the rules must stay so. A change of rules never changes the number of validators or
+//!   shards.
+//! - **G13** A motion that names a release has no other change. It takes approvals only while `q +
+//!   f ÷ 2` seats have such a motion open, and the others are dropped when one passes.
 
 mod election;
 mod enactments;

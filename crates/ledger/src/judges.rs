@@ -3,6 +3,26 @@
 //! Only an era's own set is known to have at most `f` faulty. So the block goes to the new set whole,
 //! and keeps nothing of a leaver that could count against the right outcome. Every retired key is a
 //! leaver, since a thief may have had it.
+//!
+//! - **G6** An open block is judged by the keys of the present era, with their `n`, `q` and `f`. It
+//!   keeps its other rules, its class and band, its reports, and the votes of the keys that stay.
+//!   Every retired key is a *leaver*, since a thief may have had it. A seat that only changes keys
+//!   keeps its stake, its counts and its place on the bench.
+//!   - If seats are added or vacated, it gets a new order, and at least the new rules' margin. If
+//!     keys come that can still report, its dispute gets a new window, or at least 12 s more if it
+//!     has its quorum. If the handover takes away a quorum that was 12 s old, the new window lasts
+//!     beyond those 12 s only while one of them has yet to report.
+//!   - A plain report *binds* its author, and so does a guarded one that is too short to refute a
+//!     bad block's backers. A handover waits another 64 heights while a report on an open block
+//!     binds one of its leavers. They can make no more such reports on blocks logged since it was
+//!     first due, nor in the era's last height, and a plain one is then only a vote. Later
+//!     handovers move with it, and no G2 motion joins it. If that block lacks its data, the wait
+//!     can last five minutes.
+//!   - Except in the era's last height, such reports do count in a dispute that is 12 s old, if
+//!     they and its others make a quorum. So a leaver's report gets a 202, and should be sent
+//!     again.
+//!   - A leaver's other reports stand, since no honest judge's would do more. One in a vacated seat
+//!     adds 1 to `n`.
 
 use crate::{Band, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, closing};
 use lattice_protocol::{Change, Reading, Rules, Signers, ValidatorId};

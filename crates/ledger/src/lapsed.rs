@@ -2,6 +2,15 @@
 //!
 //! A lapse must undo nothing that has been said. So a block comes back with all of that or not at all:
 //! the slot of one that is forgotten stays closed.
+//!
+//! - **B9** A block *lapses* once it has been parked for 5 minutes in all, or in place of B7's
+//!   rejection. It gets no verdict, and raises the alarm `bad-producer`. Its slot takes no other
+//!   block, but the same one can be sent again.
+//!   - It then has all its readings, reports and held objections again. Its new order is one of its
+//!     height's windows, so a lapse gives liars no further try.
+//!   - The ledger keeps 32,768 such blocks, readings and reports. Beyond that, the shard that has
+//!     most loses its oldest block. A block is also lost if a key that has reported on it is
+//!     retired. The slot of a lost block stays closed, so that no report is ever undone.
 
 use crate::{OpenBlock, WaitingBlock};
 use lattice_protocol::{

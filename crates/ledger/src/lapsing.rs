@@ -1,5 +1,13 @@
 //! The gaps that a shard's table has had no room for. They stay open for a while (G7), since the order
 //! in which leaders log a backlog can cut it into any number of gaps.
+//!
+//! - **G7** A shard has 2^32 slots, which its producer may use in any order, each once. The ledger
+//!   remembers 1,024 gaps between used slots for good. An older gap closes after ten minutes in
+//!   which no block has used any such gap of its shard, and after five a waiting block in it goes
+//!   first. So a block that is sent again every minute keeps its slot. Beyond 65,536 older gaps in
+//!   all, a shard with more than its share keeps only those that it has itself used in ten minutes.
+//!   So that a stolen key cannot spoil all slots, each key must leave a sixteenth of the free ones
+//!   to the next.
 
 use crate::shard::Run;
 use serde::{Deserialize, Serialize};

@@ -108,7 +108,7 @@ mod tests {
         .map(|(story, us)| (story, us + HEIGHTS_BESIDE * height_us))
     }
 
-    /// `docs/protocol.md` has this table. The envelope's heights are 2 s beside faults.
+    /// `docs/protocol.md` gives the least of these. The envelope's heights are 2 s beside faults.
     #[test]
     fn the_worst_cases_add_up_to_a_minute_on_heights_of_so_many_ms() {
         let slowest_ms = |nth: usize| {

@@ -1,4 +1,14 @@
 //! The randomness and the skip lists from which blocks get their orders (O1, O2).
+//!
+//! - **O1** When a block is logged, it gets a public random order of all validators. Those who are
+//!   benched for a slash come last. The front of the order, as long as B5's margin, is its
+//!   *sample*. A height's orders are *windows*: rotations of one shuffle, spaced evenly, so that
+//!   every validator gets about the same share of its blocks. The leader may choose a block's
+//!   window, while that has had under three times its share of the height's blocks.
+//! - **O2** Dead validators would hold up every block. So each leader names a *skip list* of at
+//!   most `f` dead or late ones. Answers are counted in three *walks* along the order. One counts
+//!   everyone, and the others each leave out one old list: the first of the 20th or the 21st term
+//!   before the block's.
 
 use crate::{Ledger, toss::Outcome};
 use lattice_protocol::{Digest, Seats, ValidatorId};

@@ -2,6 +2,12 @@
 //!
 //! Slow data and missing data look the same, so neither may lead to a verdict. A block that more
 //! validators lack than can lie is *parked*. One that has waited for long enough *lapses*.
+//!
+//! - **B8** A block without a class or a dispute is *parked* while over `f` lack its data, or while
+//!   that answer has B3's margin. So liars alone park nothing. It keeps its order and its votes,
+//!   and only a margin can give it a class. The time for which it was parked is no part of its age
+//!   in any rule. A block also counts as waiting for its data if some lack that, and its tie has
+//!   had no vote for 28 s.
 
 use crate::{
     AlarmKind, Effects, Lapsed, Ledger, OpenBlock, SECOND_US, Vote, class::ABANDONED_AFTER_US,

@@ -1,6 +1,10 @@
 //! The rules for blocks' bytes, and what each shard has used of its quota (E8).
 //!
 //! The ledger counts, and not the door, since a producer can reach every node's door at once.
+//!
+//! - **E8** A block's data and its code may each have `longest_data` bytes. A logged block puts its
+//!   shard in debt for the time that `data_quota` needs for them. A shard that owes over a minute
+//!   has no free place.
 
 use crate::{Ledger, SECOND_US};
 use lattice_protocol::{Change, Content, DataRules, Manifest, QUOTA_BURST_S};

@@ -4,6 +4,13 @@
 //! leader's beacon then lies between the two. A toss ensures it sooner: lists and `f + 1` validators are
 //! fixed first, and later seeds need the coins of all of those. One of them is honest, and shows its coin
 //! only once the call is final. No one has a choice of coins, so a call has one outcome or none.
+//!
+//! - **O4** A leader can make lists count at once by calling a *toss*. It names up to eight, and
+//!   the ledger asks `f + 1` validators for their *coins*, which are outputs of their verifiable
+//!   random functions. Each shows its coin once the call is final. From the last coin until the
+//!   21st term after the call, all of them together seed the orders, with each height's beacon. One
+//!   walk then leaves out one of the call's lists, and the other an old list from before the call.
+//!   A handover ends a toss. The network earns one call every five minutes, and can save up eight.
 
 use crate::{Admissibility, Ledger, orders::Chance};
 use lattice_protocol::{Coin, Digest, ValidatorId};

@@ -2,6 +2,18 @@
 //!
 //! A motion that has passed cannot be taken back, and one that leaves too few would halt the log for
 //! good. So these pass only in the height before their handover, after a roll call.
+//!
+//! - **G12** Vacating too many seats would halt the log for good. So such a motion passes only in
+//!   the height before its handover, and waits for the next one while any of these is so:
+//!   - Over `f` operators would leave at once.
+//!   - Fewer than a quorum of those who stay have answered the *roll call*, with a hello from the
+//!     last 16 heights. Those whom leaders begin to skip in the first 8 must answer again. A seat
+//!     that is about to get new keys counts as absent, so if it is needed, change its keys or
+//!     operator first.
+//!   - Over `f` of those who stay are novices, unless all who leave are too.
+//!   - A report binds one of the leavers (G6). New ones are refused from the approval on.
+//!   - Another approved motion, or a G2 motion by one who leaves, has passed and is due later, or
+//!     G6 has put a handover off.
 
 use crate::{
     Ledger, OpenMotion,

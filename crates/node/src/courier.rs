@@ -1,5 +1,5 @@
 //! Carries what must pass between nodes that share no link key: handovers, the lock of a node that
-//! the link does not reach, and a leaver's history (`docs/architecture.md`).
+//! the link does not reach, and a leaver's history.
 //!
 //! All of it proves itself. A *call* names its sender's era, and is answered at its source. So a
 //! node learns what it has missed from any peer that it reaches or that reaches it, wherever either

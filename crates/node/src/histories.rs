@@ -2,6 +2,30 @@
 //!
 //! Each stored certificate names the id that it was signed under. So a folder needs no conversion
 //! when history is given up, and no crash can leave one half converted.
+//!
+//! - **A1** `lattice genesis --continue` appends an *anchor* to the genesis file. It names a data
+//!   folder's newest final header, the newest notarized one after that, and the end of each earlier
+//!   era. With a random salt, that makes a new id.
+//! - **A2** Later votes, links and signing records use the new id. Blocks, reports and motions keep
+//!   the network's. So the new file accepts every old proof up to the final header, and no later
+//!   one. Nodes prove each kept verdict anew.
+//! - **A3** Every validator starts locked on the anchor, and ignores what it has of the history
+//!   that was given up.
+//! - **A4** A node whose folder has final heights or handovers beyond the anchor refuses to start
+//!   until they are set aside. One whose folder had forked earlier stops as soon as it sees that,
+//!   and before it votes. If a folder has final or notarized verdicts beyond the anchor, `init` and
+//!   `reset` need their number in `--give-up`, and `init` also counts those that are set aside.
+//!   They need `--give-up unknown` if the node has served heights beyond it that its journal has
+//!   lost. A quorum has stored each served verdict, and the rest are too few to begin the new
+//!   history, so some operator must name every loss. On the anchor's own folder, `init` cuts from
+//!   the archive what the journal has lost.
+//! - **A5** The anchor says `forked` if a fork is known. A proof does not show which side it is
+//!   from. So the file then refuses all earlier proofs, except those with the anchor's own verdict
+//!   root, and clients fetch theirs again. It also keeps the roots of any backups' certificates
+//!   that its folder serves as proofs.
+//!
+//! From 0.6.0 on, a new anchor's `salt` begins with `"tagged"` and the `u16` seat whose folder it
+//! was made from.
 
 mod anchoring;
 mod giving_up;

@@ -1,4 +1,33 @@
 //! A block's public order of validators, and margins in it (O1 to O3).
+//!
+//! # The bound
+//!
+//! Each point more of margin makes the liars' chance for one order about 2.3 times smaller. `cargo
+//! test -p lattice-rules --test sampling -- --nocapture` computes these figures.
+//!
+//! A skip list of `k` names raises the liars' share of its walk. So that walk needs `1 + k ÷ 6f`
+//! times the margin, and subtracts up to 3.4 in place of 1. Leaders who knew an order in advance
+//! could skip exactly its honest validators, but for that they must lead 21 terms in a row. That
+//! has a chance of 2 × 10^−5 a day at most. A toss needs no such luck: one of its coins is an
+//! honest validator's, which no one knew when the lists were named. Liars can only withhold theirs,
+//! and the list must then age as usual.
+//!
+//! Liars get a free try with each block, and a lying leader sees its heights' orders before it
+//! fills them. For each honest height they can look at three of their own on average, without
+//! having to lead. So at a height every 250 ms they see 4 × 345,600 = 1,380,000 shuffles a day.
+//! Each toss shows them up to 71 more, which makes 1,400,000. Short terms and new judges add at
+//! most a fifteenth. Each window is one try, whoever chooses it, and a slash only takes a liar out
+//! of it. So a height has only as many windows, from 16 to 64, as keep the chance of an accepted
+//! bad block under **5 × 10^−5 a day**. The same holds for a refused good one. From about 760 to
+//! 900 validators, margin 35 cannot pay for 16 windows at that pace, so leaders keep a slower one.
+//! With `checkers` at 31 they need not.
+//!
+//! | Validators | Margin | Chance for one order | Windows | Heights apart | Chance a day |
+//! |---|---|---|---|---|---|
+//! | 750 | 35 | 1.9 × 10^−12 | 16 | 250 ms | 4.4 × 10^−5 |
+//! | 900 | 35 | 3.7 × 10^−12 | 16 | 430 ms | 4.9 × 10^−5 |
+//! | 1,023 | 37 | 9.8 × 10^−13 | 33 | 250 ms | 4.5 × 10^−5 |
+//! | 1,998 | 39 | 1.0 × 10^−12 | 35 | 250 ms | 4.9 × 10^−5 |
 
 use crate::Log2;
 use lattice_protocol::{Digest, Rules, Seats, ValidatorId};

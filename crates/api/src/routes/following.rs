@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 /// The next verdicts and handovers under one certificate, for followers
 #[utoipa::path(get, path = "/v1/history", tag = "verdicts", params(StretchQuery),
-    responses((status = 200, description = "In postcard, as `docs/followers.md` gives it", content_type = "application/octet-stream")),
+    responses((status = 200, description = "In postcard, as `crates/api/src/following.rs` gives it", content_type = "application/octet-stream")),
 )]
 pub async fn get_stretch(
     State(desk): State<Desk>,

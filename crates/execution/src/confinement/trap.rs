@@ -3,6 +3,10 @@
 //! Landlock answers with an error that only the caller sees. So seccomp sends each `open` here too, to
 //! be made again and have its outcome looked at. None of this keeps anything in: code that gets round
 //! it meets the same refusals, only unreported.
+//!
+//! Three kinds of refusal are mere errors, since libraries try these and do without: other paths
+//! under `/proc` and `/sys`, calls that only tune (such as `sched_setaffinity` and `mlock`), and
+//! calls that came with Linux 5.1 or later.
 
 #![expect(unsafe_code, reason = "a signal handler has no safe interface")]
 

@@ -1,4 +1,4 @@
-//! Compiling a shard's code is no block's time (`docs/execution.md`).
+//! Compiling a shard's code is no block's time (`docs/executor-code.md`).
 //!
 //! A validator's [`Workshop`] has each code prepared once, and keeps what comes of that. A block whose code
 //! is not ready waits as one does for its data. The `Schedule` decides what is prepared when, and the `Shelf`

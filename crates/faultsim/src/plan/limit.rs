@@ -1,5 +1,39 @@
 //! Tells from a plan alone whether it forgets verdicts in a way that no node can see
 //! (`docs/recovery.md`). Anywhere else, a verdict that is replaced fails the run.
+//!
+//! Each of the limits below comes from two situations that look the same to the nodes that are up.
+//!
+//! - Verdicts can be replaced if disk snapshots of one moment come back on `2q − n` or more
+//!   machines, the rest of a quorum has lagged since, and no witness is heard. That looks like a
+//!   power cut.
+//! - A witness that missed the end of the lost history saves all that it knows of. It saves the
+//!   rest only if it shows `2q − n` running nodes to be rolled back. Otherwise the others look like
+//!   laggards.
+//! - A witness without handovers is ignored if a signer of its lock has a key that only those
+//!   handovers named, and it no longer has the end of the others' era (T5). Its lock looks like a
+//!   forgery.
+//! - A quorum that goes back to an earlier release's program heeds only the witnesses that this
+//!   release does.
+//! - A witness that still runs 0.6.0 and has nothing but marks is not heard by a quorum that has
+//!   upgraded. Its letters are those of any operator who is late.
+//! - A flood holds up only the nodes that it hits. If a witness's letters reach no more than `f`
+//!   nodes, and all of those are flooded, the rest can go on before they hear of it, as they would
+//!   if those nodes were down.
+//! - A witness is not heard if four forgers share its host or its IPv6 /48, and its link key is new
+//!   to the others. Only a check tells their letters apart, and one host could ask for any number.
+//! - An old history goes on for clients with the old genesis file if it has passed the anchor and
+//!   replaced most keys. Liars with retired keys could make the same proof of a continuation.
+//! - If under `f + 1` have kept running, a node in doubt does not count toward the quorum. It may
+//!   have been the only witness of another's rollback.
+//! - A block that has waited over 27 s when two-thirds restart can miss its minute, since a witness
+//!   may be on its way.
+//! - After a fork that no one knows of, the other side's proofs from before an anchor still verify.
+//!   They look like proofs of the kept history.
+//! - After such a fork, the other side's backup can pass for the network's own, if all nodes have
+//!   lost the hashes after it. Its verdicts are served until any hash comes back that contradicts
+//!   them.
+//! - After a fork in which the other side ended an era, anyone can stop a cold start with that
+//!   side's lock, until the network is continued. It looks like a witness's.
 
 use super::{Aftermath, Crash, Fault, Plan};
 use crate::{

@@ -3,6 +3,24 @@
 //! A quorum approves the digest of its slate, and only then is the slate logged, in parts. It passes as
 //! a motion that vacates seats does, in the height before its handover, once a quorum of the elected
 //! have answered and hold the history.
+//!
+//! - **G14** An *election* is a motion that holds only the digest of a *slate*, and its expiry. The
+//!   slate gives, adds and vacates any number of seats, with the rules that the new size needs. Of
+//!   G8, G11 and G12, only the limits on a size hold for it. A roster makes such motions.
+//!   - Once it is approved, any validator logs its slate, 16 changes a height. It then stays open
+//!     for a day longer, its author cannot withdraw it, and every other election is dropped. So is
+//!     this one if its slate is empty or cannot be made, or if a motion passes that changes any
+//!     seat's operator, changes the rules, or brings one of its keys.
+//!   - 32 heights before a handover, the ledger *calls* the newcomers. Each answers with an arrival
+//!     if it holds the whole history. Those who stay answer G12's roll call, and count unless they
+//!     are novices.
+//!   - It passes in the height before the handover if a quorum of the elected set has answered. At
+//!     the first call, so must every newcomer. It waits while a report binds a leaver (G6), while
+//!     another change of seats or of the release is due, and in G12's last case. Its leavers can
+//!     make no new binding reports while the last call has had that quorum.
+//!   - No one votes to finalize the era's last batch until a quorum of the elected set has said
+//!     that it has stored that batch. If they have died since their answers, the log waits for
+//!     them, as it would after the handover.
 
 use super::{DAY_US, Denial, Governance, OpenMotion, Place, Present, shared_key};
 use crate::{Ledger, Obstacle, sizing};

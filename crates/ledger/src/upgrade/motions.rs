@@ -1,4 +1,10 @@
 //! The motions that this protocol takes over. Those before 6 kept some that had outlived their premises.
+//!
+//! From 0.5.0 or earlier, an open motion is dropped if the old ledger cannot show that it is still
+//! current. That covers new rules from before 0.5.0, and a seat that has changed hands since or is
+//! about to. After any handover it also covers a validator's keys or address, and the producer of a
+//! shard whose key has changed. Motions that change a shard, or give away or vacate a seat, all go
+//! if the shard or seat of any of them has changed since it was logged.
 
 use super::recode;
 use crate::{

@@ -3,6 +3,10 @@
 //!
 //! They can read nothing that is sealed or signed under the new id. But the anchor was signed under
 //! theirs, and exposes those who have forgotten it.
+//!
+//! - **A6** A snapshot may bring back an earlier genesis file. Nodes and followers show such a node
+//!   the anchor that ended its history, under that history's id. A node whose log stands still also
+//!   calls under it.
 
 use super::{
     Courier,

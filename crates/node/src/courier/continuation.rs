@@ -3,6 +3,12 @@
 //! Nodes with the old genesis file may have forgotten nothing of their own history, so no vote exposes
 //! them. But a quorum's certificate under an id that follows from theirs shows that it was given up. A
 //! certificate alone would not, since keys are used again in other networks.
+//!
+//! - **A7** Validators and followers also show it a certificate of the new history, and how that id
+//!   follows from its own. A quorum must have signed, under its present keys or those of an earlier
+//!   era, and over a third of its present keys must be among them. A node that is starting or
+//!   stands still then takes no more part in that run, and passes the proof on. Its status has the
+//!   wait `genesis`.
 
 use super::{ancestors::finalization_at, letter::lock_form, testimony::finalization_in};
 use crate::node::finalization_of;

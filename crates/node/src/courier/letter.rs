@@ -4,9 +4,22 @@
 //! *token*, which it sends to one place only, and which seals the other's next letter. Until a sender
 //! has shown one, it gets no work done, and one answer of no more bytes than it sent.
 //!
-//! A witness may run any release, so these bytes stay as 0.6.0 wrote them (`docs/formats.md`). They hold
+//! A witness may run any release, so these bytes stay as 0.6.0 wrote them. They hold
 //! only this module's types and those of proofs, which clients rely on too. A later release may add a
 //! [`Content`] at the end, which earlier ones ignore, and may put what it likes in a [`Word`].
+//!
+//! ```text
+//! datagram = 0xff 0xff, seal, letter
+//! seal     = the first 8 bytes of H(u16(5), history, the recipient's token or 10 zeros, letter)
+//! letter   = the sender's seat and era, little-endian in 2 and 8 bytes, its own token, the first 2 bytes of the recipient's, content
+//! ```
+//!
+//! `content` is in postcard, and `letter/vectors.json` has one of each kind. What a leaver says
+//! about its history has the link's version in place of the 5.
+//!
+//! A follower posts one of those contents in JSON, as `continued` in `POST /v1/proofs`. It has the
+//! new `history`, a certified ballot of it as `begun`, and for each anchor on the way the parts of
+//! its id as `descents`. There, `eras` stands for that many of the recipient's own `era_ends`.
 
 pub mod lock_form;
 #[cfg(test)]

@@ -3,6 +3,10 @@
 //! A snapshot from before an upgrade brings back the old program, and a witness may not have upgraded
 //! yet. Neither side can read what the other seals. But release 0.5.0 has the same calls, handovers and
 //! locks, so this one speaks under the old seal too.
+//!
+//! - **T7** A snapshot may bring back release 0.5.0, or a witness may still run it. So a node whose
+//!   log stands still also calls in that release's form. It shows the newest certificate of the
+//!   other's era, and takes its lock and handovers.
 
 use super::{
     Courier,

@@ -1,4 +1,9 @@
 //! A client as a witness: its proof shows how far the log had come (`docs/recovery.md`, rule T6).
+//!
+//! - **T6** A client, such as a follower, can be a witness too, by giving a node its newest proof.
+//!   A node that lacks its seat or its key takes that too, and passes it on. A node of 0.6.0 passes
+//!   a later release's proof on only once it has joined, so a follower waits for that. Behind a
+//!   follower of 0.6.0 it cannot tell, and also writes to each validator's UDP port.
 
 use super::{Continuation, Courier};
 use crate::{Busy, Handle};

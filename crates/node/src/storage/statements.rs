@@ -1,5 +1,21 @@
 //! What operators state because no file can: that a history has yet to begin, and that a copied
 //! signing record has all its votes. Files can only show such a statement to be false.
+//!
+//! - **U1** `lattice init` says that this validator has never voted under this genesis file. A log
+//!   begins only when a quorum has said so. The command cannot see that a machine was wiped, so it
+//!   belongs in no start script.
+//! - **U2** `lattice trust` says that this record has all the validator's votes. It refuses a
+//!   record that is blank, or known to lack some.
+//! - **U3** `lattice reset` empties the record, and leaves the node in doubt. It deletes no
+//!   history, but moves it to `set-aside-N` in the data folder. It keeps a record of a continued
+//!   history if the folder holds only an earlier one.
+//! - **U4** A data folder names its network and its seat, and every command refuses another's.
+//!   `--adopt` says that it is this validator's, if it has lost those names, or if no handover or
+//!   separate record ties the key to its seat.
+//! - **U5** `lattice node --first-start`, or `LATTICE_FIRST_START=true`, says that no node has run
+//!   under this genesis file. The first hold then ends as soon as every validator has answered. In
+//!   a start script it would also end that of machines that are back on images from before their
+//!   first votes, before a follower or an added validator is heard.
 
 use super::claims::{self, begin_log, reset, trust};
 use crate::{NodeError, has_batch_past_anchor, histories::certificates_in, record::Record};

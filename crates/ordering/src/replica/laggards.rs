@@ -4,6 +4,12 @@
 //! third, and the rest a quorum. If a third of that has gone back too, the lost history may have gone
 //! on without the witnesses. It looks the same if the first third lies and the second has lagged, but
 //! such liars could fork the log anyway.
+//!
+//! - **H8** If `n` is a multiple of three, a witness's notarization may expose only a third, and
+//!   leave a quorum. If another third has restarted with records that end before it, those may have
+//!   gone back too, and are in doubt. `lattice trust` ends the wait if they had only lagged. The
+//!   same holds for a draft that the first third has forgotten. A node that lacks it is not intact,
+//!   unless the draft is from its present run.
 
 use super::{Claim, Credence, Hold, Replica};
 use crate::{CertifiedBallot, Drafted};

@@ -7,6 +7,32 @@
 //! A disk that has gone back in time looks like any other, and its witnesses may be down or wiped. So
 //! a node that has been stopped is believed only if it is one of what a power cut leaves: a whole
 //! quorum with their own records, which have checked theirs against its disk, as it has against theirs.
+//!
+//! - **S1** A node replays its journal, and asks its peers how far the network is. A claim counts
+//!   only with its certificate.
+//! - **S2** It *joins* once a quorum has answered, of which `f + 1` are intact. A final batch has
+//!   `q` locks, so one of those knows of it.
+//! - **S3** A node that has been stopped first *listens*: until all have answered, or for 3 s if
+//!   only a quorum has. Proof of a later era starts that again.
+//! - **S4** Its record is *confirmed* once a whole quorum is intact or has said: "I have my own
+//!   record, have listened, and have heard you". That is what a power cut leaves.
+//! - **S5** A node in doubt may have a forgotten vote lying with a leader. So it only helps to end
+//!   that term, asks again, and takes its lock from the answers. Its record is its own again once a
+//!   newer batch is notarized and any hold is over.
+//! - **S6** It fetches what it lacks, and then votes. If no one who is up has the history, the
+//!   network waits.
+//! - **S7** It answers clients once it has a finalization newer than those answers and than the end
+//!   of any hold. That covers all that any client was shown.
+//!
+//! A node that has joined, and has run ever since, is intact. For any other, that depends on its
+//! record.
+//!
+//! | The record | Its node is intact |
+//! |---|---|
+//! | Is the file that the node wrote, or that `init` made, or is a new operator's whom `f + 1` validators have greeted | Once it has listened and is confirmed |
+//! | Has had `trust` run on it, or is a new operator's whose node has run since that greeting | Once it has listened |
+//! | Was left by 0.5.0 or an earlier release, whose witnesses may be unable to speak | Once all have answered on this release and it is confirmed |
+//! | Is missing, damaged, reset, rolled back, a copy, or under another `/etc/machine-id` | No: it is in doubt |
 
 mod credences;
 #[cfg(test)]
