@@ -24,7 +24,7 @@ All 39 false objectors were slashed in every flood. Of four bad blocks in `reali
 
 The same seed in the simulator gives 3.8 → 3.6 s undisputed, and 41,233 → 41,875 executions. So the cost comes from something that only real machines have.
 
-We logged every test block on 120 real nodes for 40 s, on four busy cores. A machine's own speed swung twofold within seconds, and its probe followed it. Since [a stale bias after an upgrade](../docs/calibration.md#checking-before-signing) got honest validators slashed, a lane judges its test block by its time, and not in probes. So most tests looked unusual and ran up to nine times, and lanes forgot their bias 177 times for a test and 272 times for a probe. Checks took 17.6% of lane time there, against 0.8% in 0.3.0.
+We logged every test block on 120 real nodes for 40 s, on four busy cores. A machine's own speed swung twofold within seconds, and its probe followed it. Since a stale bias after an upgrade got honest validators slashed, a lane judges its test block by its time, and not in probes. So most tests looked unusual and ran up to nine times, and lanes forgot their bias 177 times for a test and 272 times for a probe. Checks took 17.6% of lane time there, against 0.8% in 0.3.0.
 
 We infer, and did not show, that lanes which know no bias need more company, and so draw the extra executions. Sparing a test whose change the probe explains would save most of this. It would also hide part of an upgrade that the probe under-reports, which is the case that the test exists for. Speed gives way, so the fix stays.
 

@@ -74,7 +74,7 @@ A calm network does not notice. `steady --validators 450 --duration 40s --seed 6
 | Largest process | 19.9 MiB | 21.3 MiB |
 | CPU time of the whole run, with start-up, when every pair proves its runs | 462 s | 480 s |
 
-[network.md](../docs/network.md#detours) has the simulated figures up to 900. About 2 s of each is the time between
+network.md has the simulated figures up to 900. About 2 s of each is the time between
 stamps. Halving it would double the echoes that a calm network pays for.
 
 ## The checks ate the network

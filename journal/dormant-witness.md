@@ -18,7 +18,7 @@ The same held for a node that lacked its seat's key, and for one that was still 
 | The receiver takes the certificate as its own lock | It would outlast a restart. But a wiped node could take one of a history that was given up, and never join |
 | **Show the lock, and check it under the receiver's keys** | Chosen. Keys outlive most eras, and an honest vote in a later era proves that this one has ended |
 
-Only the last was built. [The rule](../docs/ordering.md#listening) is in the manual. The proof only keeps a node listening, so `f + 1` running nodes still let it join.
+Only the last was built. The rule is in the manual. The proof only keeps a node listening, so `f + 1` running nodes still let it join.
 It gives a liar nothing that a handover would not, with one exception: a history that was given up without a jump. Its lock [holds up a restart](lock-without-a-jump.md) of two-thirds.
 
 **A wrong guess.** The first build took the sender's vote out under the key with which the node had started. The tests passed, and the tester's case with a rotation did not:

@@ -46,7 +46,7 @@ The manual had said that blocks of 2.0 s keep the minute. On eight seeds of four
 
 ## Honest machines
 
-[The manual](../docs/calibration.md#what-it-withstands) has `979241d`'s figures. The lane is the same in both commits. On seeds from 4100000, the upgrades again slashed no one in 4,000 runs (headroom 1.28).
+The manual has `979241d`'s figures. The lane is the same in both commits. On seeds from 4100000, the upgrades again slashed no one in 4,000 runs (headroom 1.28).
 Forging slashed one honest validator in 1,000 runs, and the attack with false hints slashed one in 18 of 200.
 
 We tried letting an unsure lane never sign on time alone while a camp could slash it. Slashes went from 3 to 2 of 40 runs, and two-thirds of the blocks were late.

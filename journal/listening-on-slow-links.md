@@ -7,7 +7,7 @@ Date: 2027-01-08 · Kind: bug · Crate: ordering · Status: stands
 **How it showed.** Exactly a quorum of 7 to 16 had a power cut, on links of 1.2 s. Another validator had missed an era's end, and heard no one. Verdicts took 51 to 62 s, and over 60 s in 3 of 27 restarts.
 With that validator down they took 32 to 43 s. In the simulator eight seeds take 62 to 72 s, against 47 to 54 s.
 
-**Cause.** Its datagrams do not open, which is [a sign](../docs/ordering.md#listening) that it may know better, so all listen for 20 s. It is behind, but an unopened datagram does not say so.
+**Cause.** Its datagrams do not open, which is a sign that it may know better, so all listen for 20 s. It is behind, but an unopened datagram does not say so.
 
 | Option | Why not |
 |---|---|

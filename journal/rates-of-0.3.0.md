@@ -15,7 +15,7 @@ The figures from here on are those of 0.3.0. Each rate was simulated on eight se
 | Invalid blocks | About 240: 600 runs of 0.33 s | 200 | 11 s | 250: 5% |
 | False objections | The same, until the objectors are benched | Nearly 400 | 26 s | 400, for the 45 s that a third lasts: 0.06% |
 
-Past these rates verdicts stay right. They stay on time too, unless [a silent third objects](../docs/storms.md#limits).
+Past these rates verdicts stay right. They stay on time too, unless a silent third objects.
 
 ## The capacity envelope
 

@@ -14,7 +14,7 @@ and [backups of earlier releases](released-backups.md). Each had its own excepti
 ## The rule
 
 Each answer carries a standing, and a standing above doubt needs evidence. A node joins on a quorum of answers, of which `f + 1` have such a standing.
-[docs/ordering.md](../docs/ordering.md#whom-a-node-believes) has the table and both arguments. Two properties shaped it:
+docs/ordering.md has the table and both arguments. Two properties shaped it:
 
 - **A node only ever judges itself.** Peers hand it its own signatures, and it reports what follows. So no liar can accuse anyone, and an answer stays a few bytes at any size of network.
 - **A running node is better evidence than a file.** No disk can have been swapped under a process that has joined. So while `f + 1` keep running, nothing new waits: wiping, moving or

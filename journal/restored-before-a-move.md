@@ -21,7 +21,7 @@ They also kept counting their 3 s while true handovers were coming in.
 | Listen for as long as signs come | A stranger could halt the network at its next restart |
 | **Listen while signs come, for at most 20 s, and anew after each proof** | Chosen. The side that can do the harm is the one that has the evidence |
 
-[The rule](../docs/ordering.md#listening) is in the manual. A sign lasts 3 s, so a stray or damaged datagram costs little. Among 900 a lone witness reaches only a few nodes in 3 s,
+The rule is in the manual. A sign lasts 3 s, so a stray or damaged datagram costs little. Among 900 a lone witness reaches only a few nodes in 3 s,
 so those answer `Wary`, and their askers wait too. Only a node's own sign is passed on, or two nodes would hold each other up. The mover's window is now 4 s, and only decides how much of the 20 s is left.
 
 **Tests.** `nodes_that_go_back_to_before_a_move_hear_the_mover_however_soon_they_start` and `restored_nodes_wait_for_the_answer_of_one_that_is_heard_to_be_ahead`, in `crates/node`, failed without the fix.

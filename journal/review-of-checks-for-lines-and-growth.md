@@ -79,7 +79,7 @@ Clients recorded all that they sent and got. The networks had 4 to 40 validators
 |---|---|---|
 | After nodes had strayed, a laggard looked like the witness. `genesis --continue` took its folder without `--accept-loss`, and served verdicts were replaced | 4 of 4 | Refused in 3 of 3 such runs. The operator must know which node was the witness; with its folder nothing was lost |
 | It also took the folder of a witness that had lost its batches | 2 of 2 | Refused in 3 of 3. Those verdicts cannot be saved |
-| A quorum went back to snapshots from before a [switch](../docs/switching.md). The old release could not read the witness, which was up all along, and replaced verdicts within 6 s | 3 of 3 | Asking peers for 3 s first missed a witness that was 12 s late. With 33 s, witnesses that were 12 and 25 s late stopped all. Only four nodes were tried, and the old program is still exposed if it runs alone |
+| A quorum went back to snapshots from before a switch. The old release could not read the witness, which was up all along, and replaced verdicts within 6 s | 3 of 3 | Asking peers for 3 s first missed a witness that was 12 s late. With 33 s, witnesses that were 12 and 25 s late stopped all. Only four nodes were tried, and the old program is still exposed if it runs alone |
 | After a switch, a node with `--previous` that had lost its folder never started | 2 of 2 | Mended by the same change |
 | In a continued network, a newcomer that restarts before it has its seat asks for `--adopt` | 1 | Mended, and the same plan passes |
 

@@ -33,7 +33,7 @@ Without interruptions the waits matched better, but for a wrong reason. A batch 
 
 ## The check
 
-We then compared it with [five later runs](../docs/simulator.md#how-far-to-trust-it) on other hosts and a new seed. It was within 15% for the two calm ones.
+We then compared it with five later runs on other hosts and a new seed. It was within 15% for the two calm ones.
 **It missed the aim of a quarter for the three with storms or outages,** by up to 2.6 times.
 
 The wait for a quorum is too short in every comparison. The model has no unequal hosts, no lanes or catching up on the cores, and no leader that waits for a core while it counts votes.

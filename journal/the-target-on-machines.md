@@ -105,7 +105,7 @@ And what are the waits of `realistic` where 900 validators are not short of core
 
 ### Answer: no
 
-P1 to P7 held in all five runs, with seed 9003, and the rate was carried. But only the calm's disputed goal was met. [The docs](../docs/scale.md) have the other figures.
+P1 to P7 held in all five runs, with seed 9003, and the rate was carried. But only the calm's disputed goal was met. The docs have the other figures.
 
 | Scenario, in the order run | Median and busiest host | Height | Disputed | Undisputed |
 |---|---|---|---|---|
