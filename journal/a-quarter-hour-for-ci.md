@@ -83,7 +83,7 @@ The other was a test of the link's repairs, which has a virtual clock but for it
 signatures, which would weaken the check, or fewer heights in a calm. The quick tier has still not been timed on an idle machine.
 
 One real clock failed for load: in `resizing`, each lane had 50 to 80 jobs waiting and got a quarter of a core. Our first guess was the simulations, and we nearly brought the phases back. But four threads at a lane's niceness got 0.33 and 0.31 cores alone, and
-0.33 and 0.32 beside 80 at `SCHED_IDLE`, on the same busy host. This kernel has `sched_autogroup_enabled`, under which niceness and idle priority count only inside one session of processes. Other sessions' jobs then compete with CI as equals, however nice they are. That is the likeliest cause, and the
+0.33 and 0.32 beside 80 at `SCHED_IDLE`, on the same busy host. This kernel has `sched_autogroup_enabled`, under which niceness and idle priority count only among processes with the same `setsid`. Any other job then competes with CI as an equal, however nice it is. That is the likeliest cause, and the
 planner of that commit also asked more of the lanes. `resizing` now has eight cores kept for its ten lanes, not three. In the next run, on `093b0dff` and 28 cores that no other work had, no real clock failed for load beside the simulations.
 
 Five failures of that day were of tests or checks that a change had outdated.

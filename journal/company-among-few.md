@@ -26,7 +26,7 @@ With one of four down, a lane may hear one voice for it and one against, and eit
 So a slash among four still needs a machine that is far off, a liar who copies it, and a third validator unheard for 4 s. Far off means over 3.7 times, or over twice where meeting would cost the block its vouch.
 That lane can do no better: it sees just what it would see if it were right and the other one lied. But [the others can](lured-among-four.md).
 
-## Is correcting a ratio honest to the brief?
+## Is correcting a ratio true to the requirements?
 
 A report is meant to be the validator's estimate of the median checker's time. Other checkers' times on this very block are the best evidence of that, and the report's time and probe stay as measured, so no length or trim moves.
 It cannot pass an overlong block, since a lane corrects only a reading that was within `overrun` already. It can spare a liar whom that one report would have helped to slash, which gives way to sparing the honest.

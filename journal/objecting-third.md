@@ -89,7 +89,7 @@ Seeds 34 to 36 take 205, 195 and 198 s, with all 299 objectors slashed, no good 
 | Refute sooner | An objection is refuted only by an upper end, and so by a whole run. A head start gains the 2 s before the class, once |
 | Another order of work | The sum does not depend on it. Newest first would make fewer blocks late, but the oldest would lose their windows and be rejected |
 | Hold new blocks at the door | Their wait there counts, and the slowest lanes already run little else |
-| Let slow lanes sign without a run | A dispute would then add nothing to the sample, and the brief has every validator run the block |
+| Let slow lanes sign without a run | A dispute would then add nothing to the sample, and the requirements have every validator run the block |
 
 **Cost.** `silent-objectors` is late again: 205 s where it was 26 s, [207 s](readings-in-a-full-log.md) on heights of 2 s, and 533 s with blocks of 0.8 s. The attack costs each of the third a tenth of its stake, and an hour on the bench.
 

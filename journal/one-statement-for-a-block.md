@@ -64,7 +64,7 @@ did not measure. If it shows in the simulator, box the block.
 
 ## The plan
 
-Step 0 comes first and is one person's work. After it the six tracks touch different files, but for `ledger.rs`,
+Step 0 comes first, and cannot be split. After it the six tracks touch different files, but for `ledger.rs`,
 `executor.rs` and the scenario's fields.
 
 | Step | Work | Files |
@@ -137,7 +137,7 @@ have an absent keeper, so each piece needs two keepers or a code. In a dispute e
 | The link, at its lowest priority | No handshake and no slow start. One pacer, so votes never wait. Detours, one port, and the fault simulation | Datagrams of 1,232 bytes come to over 8,000 a second each way at the target, on the node's loop. The pacer knows the sender's uplink, and not the receiver's downlink | Read. History already travels so |
 | QUIC with `quinn` | Well kept; batches its system calls; its first window can be set; `quinn-proto` has no IO, so it can be simulated | 1,022 connections, a second port and certificates. It does not know the link's votes, and has no detours | 0.11.12 is in `Cargo.lock`. Not run |
 | HTTP over TCP with `hyper` | In the program already. The kernel does the work, and clients need this route anyway | An idle connection starts slowly again, and a pair talks only every few seconds. It fills the queue that votes share. Validators' API ports need not be reachable | Read |
-| `iroh-blobs`, libp2p's Bitswap | Fetching of checked pieces is built | Their own hashes, identities and discovery, outside the simulation | General knowledge. The registry refused a search |
+| `iroh-blobs`, libp2p's Bitswap | Fetching of checked pieces is built | Their own hashes, identities and discovery, outside the simulation | General knowledge only |
 
 We expect the link to win on the wait and to be at risk on CPU. So measure first what 80 Mbit/s each way costs on it, against the goal of a fifth
 of a core, and on `quinn` beside it. Then, side by side:

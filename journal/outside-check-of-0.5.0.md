@@ -2,7 +2,7 @@
 
 Date: 2027-01-08 · Kind: review · Crate: checker · Status: stands
 
-A tester (a model that wrote none of the code) listed what the brief and the manual promise. It recorded what clients sent and got back while real
+A tester (a model that wrote none of the code) listed what the requirements and the manual promise. It recorded what clients sent and got back while real
 nodes failed under load, and judged those records with a checker of its own.
 
 **The run on the final product code (c719b75b) found no breach.** Earlier runs found [nine](#breaches). Seven are mended, and one is put down to the rig's own overload.

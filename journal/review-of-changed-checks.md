@@ -25,7 +25,7 @@ A model that wrote none of the changes read every existing check that was change
 | `restores.rs`, `lost_records.rs` and the overlay's rejoining tests | One intact node no longer suffices, and a first start needs all nodes or `begin_log` | The old tests asserted the two exceptions that lost verdicts. The new ones assert the opposite |
 | Plans with liars or early faults, and the whole-node tests | They start by `begin_log` | The product now needs it. Faults and limits are the same |
 | New plans with one disaster | They were relabelled `Amnesia` after five seeds failed the calm deadline | They hold an outage, so that deadline's premise was false. No old seed is affected |
-| `with_a_third_hunted_down_as_leaders`, at 46 validators | It is now expected to fail | The limit is unchanged, and the other assertions fail with other messages. It is a regression of this round. The case of 61 stays |
+| `with_a_third_hunted_down_as_leaders`, at 46 validators | It is now expected to fail | The limit is unchanged, and the other assertions fail with other messages. It is a regression of this release. The case of 61 stays |
 | `fault-seeds` | Two new seeds are known to be late | They must fail for lateness alone, which is checked last |
 | `checking.rs`: tests of signing alone and of leaning were removed, and about twelve fixtures have more company | A lane no longer signs or objects alone | They asserted the bug that slashed honest machines. The bounds on readings are the same, and new tests hold a lone lane for 60 s |
 | `checking.rs`: waits | Lying backers cost 11 s, not 5 s, and with seven honest voices added. A lone approval waits 9 s, not 7 s | Both pin the design's waits exactly, and are no limits of a promise. They are a cost of the fix for P6, and must be recorded as one |

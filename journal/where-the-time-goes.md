@@ -98,7 +98,7 @@ So the order of work is how they coordinate, first: fewer signatures and bytes i
 ## After sheets, windows and early reports
 
 **The question.** 150 real validators on one idle host now meet the target. Do 1,023, whose batches have seven times the signatures and whose disputes need seven times the reports? If not, which phase is left?
-And does a real `world-outage` wait where the simulated one does? One host cannot hold either, for the reason above. We use the same 120 machines, seed and share as before, so that the tables compare, and run both scenarios on one loan.
+And does a real `world-outage` wait where the simulated one does? One host cannot hold either, for the reason above. We use the same 120 machines, seed and share as before, so that the tables compare, and run both scenarios on them in turn.
 
 One run of each at `8d0c64c8`. P1 to P7 held in both, and all 26 and all 40 bad blocks were punished. The median host was 55% and 53% busy, and the busiest 88% and 77%.
 
@@ -240,7 +240,7 @@ Before the first dispute the waits were 2.7 s at the median and 3.8 s at p99. Th
 
 A node's loop runs for 142 ms a second, and waits for a core for another 161. Eight or nine validators on four cores all check the same batch at once, and a quorum waits for two-thirds of them.
 
-**The next question** is how much of this is our hosts'. Real validators share no cores. So we run the final code on as many machines with eight cores each, which is about one core for each validator and the most that a machine of this pool has.
+**The next question** is how much of this is our hosts'. Real validators share no cores. So we run the final code on as many machines with eight cores each, which is about one core for each validator and the most that we could get.
 If the waits stay, the product is at fault, and if they fall, the earlier tables overstate them.
 
 ## On machines with twice the cores

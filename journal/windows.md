@@ -38,7 +38,7 @@ A tester (a model that wrote none of the code) had checked 33 sizes exactly and 
 |---|---|
 | **Fewer windows:** 34 in place of 56 among 1,023 | None seen. They still reach every validator, and `world-storm` had an undisputed p99 of 2.5 s with either, on one seed |
 | Among 900 that would be 9 windows | A third of the validators would get all of a height's blocks, which is worse than 0.6.0 |
-| Margin 36 from 750 validators on | 3% more runs for every block of the brief's own network, which never has heavy traffic |
+| Margin 36 from 750 validators on | 3% more runs for every block of the network of 900 validators and 40 shards, which never has heavy traffic |
 | **No quick pace where 16 windows are not affordable** | From about 760 to 900 validators, heights stay as far apart as in 0.6.0 unless `checkers` is 31 |
 
 The last three rows are by arithmetic. Margin 37 now begins above 950 validators, since 36 could not pay for the quick pace at 1,000.
