@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from lab.phases import lines, quantile
@@ -45,6 +46,11 @@ class Run:
         ends = [next((at for at in times if at >= it), it) for it in (from_s, until_s)]
         return sum(ends[0] <= at < ends[1] for at in times) / max(ends[1] - ends[0], 1)
 
+    def longest_stall_s(self, from_s: float, until_s: float) -> float:
+        """The longest time without any verdict."""
+        times = sorted(at for _, at in self.blocks if from_s < at < until_s)
+        return max(later - earlier for earlier, later in pairwise([from_s, *times, until_s]))
+
     def p99(self, from_s: float, until_s: float) -> float:
         return quantile((end - at for at, end in self.blocks if from_s <= at < until_s), 0.99)
 
@@ -67,6 +73,7 @@ def run(options: argparse.Namespace, factor: float, calm_s: int, rest_s: float) 
         command = [options.lattice, "run", scenario, "--out", folder, "--json"]
         command += ["--duration", f"{calm_s + SURGE_S + rest_s:.0f}s"]
         command += ["--cpu-share", options.cpu_share]
+        command += ["--seed", options.seed] if options.seed else []
         log = Path(scratch, "log")
         with log.open("w") as told, subprocess.Popen(command, stdout=told, stderr=told) as network:
             try:
@@ -109,6 +116,7 @@ def main() -> int:
     parser.add_argument("--cores", type=int, help="for all validators together")
     parser.add_argument("--capacity", type=float, help="blocks a second, if that is known")
     parser.add_argument("--cpu-share", default="0.001", help="as for `lattice run`")
+    parser.add_argument("--seed", help="in place of the scenario's")
     parser.add_argument("--out", type=Path, help="keeps the last run's records here")
     options = parser.parse_args()
 
@@ -126,6 +134,7 @@ def main() -> int:
     later_p99 = result.p99(cleared_s + RECOVERY_S, float("inf"))
     print(
         f"capacity={capacity:.0f} offered={result.offered(CALM_S, end_s):.0f} share={share:.2f}",
+        f"longest_stall_s={result.longest_stall_s(CALM_S, end_s):.1f}",
         f"backlog_s={cleared_s - end_s:.1f} usual_p99_s={usual_p99:.2f}",
         f"later_p99_s={later_p99:.2f} broken={','.join(result.broken) or 'none'}",
     )
