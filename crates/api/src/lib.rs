@@ -39,7 +39,7 @@ pub use download::{BlockPart, Download};
 pub use hearing::hear_followers_without_a_seat;
 pub use history::{History, Proved};
 pub use lattice_node::Attendance;
-pub use parcel::{Load, Parcel};
+pub use parcel::{Load, Parcel, Unread};
 pub use routes::{
     CurrentQuery, closed_progress, closed_receipt,
     extract::{NoKeys, Path, Query, Submission},

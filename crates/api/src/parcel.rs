@@ -133,7 +133,8 @@ impl<S: Send + Sync> FromRequest<S> for Parcel {
             )));
         }
         let unread = Unread { shard, with, parts, body };
-        match stated.map(|it| it as usize).filter(|&it| it != unread.length()) {
+        // An empty body is refused last, since a follower sends one to hear of any other refusal.
+        match stated.map(|it| it as usize).filter(|&it| it != 0 && it != unread.length()) {
             Some(stated) => Err(unread.misfit(stated)),
             None => Ok(Self { block, unread: Some(unread) }),
         }
@@ -143,6 +144,16 @@ impl<S: Send + Sync> FromRequest<S> for Parcel {
 impl Unread {
     fn length(&self) -> usize {
         self.parts.iter().map(|(_, it)| it.bytes()).sum()
+    }
+
+    pub fn longest_part(&self) -> usize {
+        self.parts.iter().map(|(_, it)| it.bytes()).max().unwrap_or(0)
+    }
+
+    /// A request with this gets the refusal that one with the bytes would get before they are read, or else
+    /// `bad-request`. Nothing is stored or logged.
+    pub fn without_bytes(&self) -> Load {
+        Load { with: self.with, bytes: Bytes::new() }
     }
 
     fn misfit(&self, length: usize) -> ErrorBody {

@@ -3,6 +3,7 @@
 use crate::{
     forwarding::{Among, out_of_reach},
     horizon::{self, Rounds},
+    lengths::Lengths,
     places::Places,
     polling,
     snapshot::Openings,
@@ -43,6 +44,7 @@ pub struct Follower {
     pub(crate) space: SpaceWatch,
     pub(crate) started: Instant,
     pub(crate) places: Places,
+    pub(crate) lengths: Lengths,
     pub(crate) rounds: Rounds,
     /// It has had all that was final at some moment since it started, or last stalled.
     pub(crate) has_caught_up: AtomicBool,
@@ -78,6 +80,7 @@ impl Follower {
             space: SpaceWatch::default(),
             started: Instant::now(),
             places: Places::default(),
+            lengths: Lengths::default(),
             rounds: Rounds::default(),
             has_caught_up: AtomicBool::new(false),
             dropped_log_lines,

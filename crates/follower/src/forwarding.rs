@@ -37,7 +37,7 @@ const BRANCHED: &str = "+";
 const MOST_BRANCHINGS: usize = 3;
 
 /// The followers that a request has passed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Via(Vec<String>);
 
 /// Which of the current upstreams may be asked.

@@ -12,6 +12,7 @@ mod forwarding;
 mod gaps;
 mod horizon;
 mod judge;
+mod lengths;
 mod metrics;
 mod names;
 mod places;

@@ -5,6 +5,7 @@ use crate::{
     agreement::{Reply, agreed},
     follower::Follower,
     forwarding::{Among, Route, Via},
+    lengths,
     places::Errand,
 };
 use axum::{
@@ -66,10 +67,13 @@ pub async fn take_block(
     sender: Sender,
     Parcel { block, unread }: Parcel,
 ) -> Result<Response, ErrorBody> {
-    let client = sender.2.0;
+    let (client, via) = (sender.2.0, sender.1.clone());
     let body = async |is_signed: bool| {
         let load = match unread.filter(|_| is_signed) {
-            Some(unread) => Some(unread.receive(&desk, client).await?),
+            Some(mut unread) => {
+                lengths::ensure_allowed(&follower, (&via, client), &block, &mut unread).await?;
+                Some(unread.receive(&desk, client).await?)
+            }
             None => None,
         };
         Ok(move |request: RequestBuilder| match &load {
@@ -77,7 +81,8 @@ pub async fn take_block(
             None => request.json(&block),
         })
     };
-    take(&follower, sender, (Entry::Block(block), block.message.reference()), body).await
+    let entry = (Entry::Block(block), block.message.reference());
+    take(&follower, sender, entry, body).await.inspect_err(|it| follower.lengths.note_refusal(it))
 }
 
 pub async fn take_report(

@@ -113,6 +113,9 @@ async fn nothing_is_kept_or_logged_of_a_block_that_is_refused() {
             ErrorCode::TooLarge,
             "8388608 bytes that the rules",
         ),
+        // A follower asks so whether a length is allowed.
+        (block, &Bytes::new(), ErrorCode::BadRequest, "shorter"),
+        (sign(&network, (0, 1), &long, &[]), &Bytes::new(), ErrorCode::TooLarge, "the rules"),
         (sign(&network, (0, 1), &[], &data), &data, ErrorCode::BadRequest, "names no data"),
     ] {
         let sent = network.client(0).submit_block_with(&block, Some(body.clone()), None).await;

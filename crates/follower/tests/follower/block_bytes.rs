@@ -15,6 +15,14 @@ use lattice_api::{
     wire::{ErrorBody, ErrorCode, Receipt},
 };
 use lattice_protocol::{Block, Content, Extension, Manifest, Secret, Verdict};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 fn block(slot: u32) -> Manifest {
     let (salt, result) = <_>::default();
@@ -26,23 +34,26 @@ fn block(slot: u32) -> Manifest {
 
 /// Each upstream gives its answer for any bytes, and lacks those that do not come with their block.
 async fn behind(answers: [Result<&'static str, ErrorCode>; 2]) -> (Validator, Running) {
-    let (digest, extension) = (block(0).reference().digest, Extension::stating(&block(0)));
-    let validator =
-        Validator::with(&genesis(), &[Verdict { digest, extension, ..verdict(0) }]).await;
-    let mut urls = Vec::new();
-    for answer in answers {
+    behind_routes(answers.map(|answer| {
         let serve =
             async move || answer.map_err(|code| -> ErrorBody { code.because("it says so") });
         let take = async |it: Parcel| Receipt {
             lacks_bytes: it.unread.is_none(),
             ..Receipt::pending(it.block.message.reference())
         };
-        let others = Router::new().route("/v1/blocks/0/0/data", get(serve));
+        Router::new().route("/v1/blocks/0/0/data", get(serve)).route("/v1/blocks", post(take))
+    }))
+    .await
+}
+
+async fn behind_routes(routes: [Router; 2]) -> (Validator, Running) {
+    let (digest, extension) = (block(0).reference().digest, Extension::stating(&block(0)));
+    let validator =
+        Validator::with(&genesis(), &[Verdict { digest, extension, ..verdict(0) }]).await;
+    let mut urls = Vec::new();
+    for routes in routes {
         let (listener, url) = listen().await;
-        tokio::spawn(lattice_api::serve(
-            listener,
-            validator.router(others.route("/v1/blocks", post(take))),
-        ));
+        tokio::spawn(lattice_api::serve(listener, validator.router(routes)));
         urls.push(url);
     }
     let follower = Running::behind(&[&urls[0], &urls[1]]).await;
@@ -94,4 +105,46 @@ async fn only_the_bytes_that_a_signed_block_names_are_passed_on() {
     assert_eq!(send(0, "lies").await, Err(ErrorCode::BadRequest));
     // A follower may not know a new key, so it asks about the block alone.
     assert_eq!(send(1, "true").await, Ok(true));
+}
+
+#[tokio::test]
+async fn a_body_that_the_rules_forbid_is_refused_before_it_is_sent() {
+    let rules = [100_000, 100_000].map(|longest| Arc::new(AtomicUsize::new(longest)));
+    let (validator, follower) = behind_routes(rules.clone().map(|rule| {
+        let take = async move |it: Parcel| -> ErrorBody {
+            match it.unread.unwrap().longest_part() > rule.load(Relaxed) {
+                true => ErrorCode::TooLarge.because("it is over the rule"),
+                false => ErrorCode::BadRequest.because("the body is shorter"),
+            }
+        };
+        Router::new().route("/v1/blocks", post(take))
+    }))
+    .await;
+    let sign = |length| {
+        let block = Manifest { data: Content::of(&vec![0; length]), ..block(1) };
+        Secret::test_producer(SEED, 0).sign(genesis().id(), block)
+    };
+    let first_answer = async |length| {
+        validator.grow(&[]);
+        let block = serde_json::to_string(&sign(length)).unwrap();
+        let head = format!(
+            "POST /v1/blocks HTTP/1.1\r\nHost: node\r\nLattice-Block: {block}\r\nContent-Length: {length}\r\nExpect: 100-continue\r\n\r\n"
+        );
+        let address = follower.client.url().trim_start_matches("http://").to_owned();
+        let (mut stream, mut status) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream.read_exact(&mut status).await.unwrap();
+        String::from_utf8(status[9..].to_vec()).unwrap()
+    };
+    assert_eq!([first_answer(100_001).await, first_answer(100_000).await], ["413", "100"]);
+
+    rules[0].store(200_000, Relaxed);
+    assert_eq!(first_answer(200_000).await, "100", "one upstream alone has had it refused");
+
+    // The first block after the rule has fallen is read, and teaches the follower.
+    rules.iter().for_each(|rule| rule.store(70_000, Relaxed));
+    let (block, data) = (sign(100_000), vec![0; 100_000].into());
+    let refusal = follower.client.submit_block_with(&block, Some(data), None).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(ErrorCode::TooLarge));
+    assert_eq!(first_answer(100_000).await, "413");
 }
