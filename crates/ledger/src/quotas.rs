@@ -115,18 +115,14 @@ impl Ledger {
         self.blocks.quotas.kept_until_us(closed_us)
     }
 
-    /// How far back verdicts may still keep bytes, by the present rules or by those before the last change.
-    pub fn longest_kept_us(&self) -> u64 {
-        let Quotas { rules, promise_us: (changed_us, promised_us), .. } = *self.blocks.quotas;
-        rules.kept_us().max(if promised_us > self.now_us { promised_us - changed_us } else { 0 })
-    }
-
     /// False if the time of every accepted block's bytes is surely over, or no block has named any.
     pub fn may_keep_bytes(&self) -> bool {
         // A block can wait for long between its logging and its verdict.
         const LONGEST_WAIT_US: u64 = 3600 * SECOND_US;
-        let is_recent =
-            |it: &Usage| it.paid_us + self.longest_kept_us() + LONGEST_WAIT_US > self.now_us;
+        let Quotas { rules, promise_us: (_, promised_us), .. } = *self.blocks.quotas;
+        let is_recent = |it: &Usage| {
+            promised_us.max(it.paid_us + rules.kept_us() + LONGEST_WAIT_US) > self.now_us
+        };
         self.blocks.quotas.shards.values().any(is_recent)
     }
 

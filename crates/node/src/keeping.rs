@@ -85,10 +85,11 @@ impl Sweeper {
         }
         if self.swept_us.replace(now_us).is_none() {
             let unseen = archive.blocks().first_unseen()..ledger.verdict_count();
-            let is_due = ledger.may_keep_bytes() && !unseen.is_empty();
+            let undecided = restock::lacking_of_the_undecided(node, &ledger);
+            let is_due = ledger.may_keep_bytes() && !(unseen.is_empty() && undecided.is_empty());
             archive.blocks().note_owed(is_due.into());
             if is_due {
-                self.restocking.spawn(restock::restock(node.clone(), unseen));
+                self.restocking.spawn(restock::restock(node.clone(), undecided, unseen));
             }
         }
         if archive.blocks().skip_if_empty(ledger.verdict_count()) {

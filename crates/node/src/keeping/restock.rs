@@ -1,4 +1,4 @@
-//! Fetches a share of the bytes of blocks that were accepted while this node's folder did not look on.
+//! Fetches a share of the bytes of blocks that were run while this node's folder did not look on.
 //!
 //! A wiped or restored node cannot tell which blocks it had run, since an undisputed verdict names no one.
 //! Without this, wiping all nodes one after another would lose every block's bytes.
@@ -6,7 +6,8 @@
 use super::Keeping;
 use crate::Handle;
 use lattice_carrier::{Folder, Key, Purpose};
-use lattice_protocol::{Decision, Digest, ValidatorId};
+use lattice_ledger::Ledger;
+use lattice_protocol::{Change, Decision, Digest, ValidatorId};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tokio::{
     task::JoinSet,
@@ -27,18 +28,38 @@ fn is_drawn(key: &Key, me: ValidatorId, validators: u16) -> bool {
     lot % u64::from(validators) < HOLDERS
 }
 
-/// Ends once the folder has its share of what these verdicts keep, or their time is over.
-pub async fn restock(node: Handle, unseen: Range<u64>) {
-    let (folder, now_us) = (node.archive().blocks(), || node.settled().ledger.now_us());
-    let mut owed = Vec::from_iter(share_of(&node, unseen).await);
+/// What keeps some bytes.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    /// A verdict does, until this log time.
+    Until(u64),
+    /// The block in this slot of their shard does, which had no verdict when the node last looked.
+    Undecided(u32),
+}
+
+/// Of the blocks without a verdict, which no lane will fetch again. An open one shows who has run it, and
+/// one that waits for its parent does not.
+pub fn lacking_of_the_undecided(node: &Handle, ledger: &Ledger) -> Vec<(Key, Claim)> {
+    let (me, keeping) = (node.validator(), Keeping::of(node.archive()));
+    let claims = |block| Key::all_of(block).map(|key| (key, Claim::Undecided(block.slot)));
+    let open = ledger.open_blocks().chain(ledger.waiting_disputes());
+    let run = open.filter(|open| open.was_run_by(me)).flat_map(|open| claims(&open.block));
+    let waiting = ledger.waiting_blocks().flat_map(|it| claims(&it.block));
+    let drawn = waiting.filter(|(key, _)| is_drawn(key, me, ledger.rules().validators));
+    run.chain(drawn).filter(|(key, _)| !keeping.has(key)).collect()
+}
+
+/// Ends once the folder has these, and its share of what the `unseen` verdicts keep, or their time is over.
+pub async fn restock(node: Handle, undecided: Vec<(Key, Claim)>, unseen: Range<u64>) {
+    let folder = node.archive().blocks();
+    let share = share_of(&node, unseen).await.into_iter();
+    let mut owed = Vec::from_iter(share.map(|(key, us)| (key, Claim::Until(us))).chain(undecided));
     while !owed.is_empty() {
         let (mut fetches, mut failed) = (JoinSet::new(), Vec::new());
         while !(owed.is_empty() && fetches.is_empty()) {
             folder.note_owed((owed.len() + fetches.len() + failed.len()) as u64);
-            if let Some((key, until_us)) = owed.pop_if(|_| fetches.len() < FETCHES_AT_ONCE) {
-                if now_us() < until_us {
-                    fetches.spawn(fetch(node.clone(), key, until_us));
-                }
+            if let Some((key, claim)) = owed.pop_if(|_| fetches.len() < FETCHES_AT_ONCE) {
+                fetches.spawn(fetch(node.clone(), key, claim));
             } else if let Some(Ok(Err(again))) = fetches.join_next().await {
                 failed.push(again);
             }
@@ -51,21 +72,61 @@ pub async fn restock(node: Handle, unseen: Range<u64>) {
     folder.note_owed(0);
 }
 
-async fn fetch(node: Handle, key: Key, until_us: u64) -> Result<(), (Key, u64)> {
-    let (keeping, part) = (Keeping::of(node.archive()), (key.shard, key.content));
-    if !keeping.has(&key) {
-        // As for a client, so that it never holds up an open block.
+async fn fetch(node: Handle, key: Key, claim: Claim) -> Result<(), (Key, Claim)> {
+    let (keeping, again) = (Keeping::of(node.archive()), (key, claim));
+    if !keeping.has(&key) && renewed(&node, key, claim).await?.is_some() {
+        // As for a client, so that it never holds up a lane.
         let bytes = timeout(FETCH_PATIENCE, node.carrier().fetch(key, Purpose::Client)).await;
-        let bytes = bytes.ok().flatten().ok_or((key, until_us))?;
-        keeping.write(key, bytes).await.map_err(|_| (key, until_us))?;
+        keeping.write(key, bytes.ok().flatten().ok_or(again)?).await.map_err(|_| again)?;
     }
-    node.archive().blocks().keep(&part, until_us);
+    // The folder itself reads any verdict that comes after the file.
+    if let Some(Claim::Until(until_us)) = renewed(&node, key, claim).await? {
+        node.archive().blocks().keep(&(key.shard, key.content), until_us);
+    }
     Ok(())
+}
+
+/// The claim as it stands now. `None` if its time is over, or its block was rejected or has lapsed.
+async fn renewed(node: &Handle, key: Key, claim: Claim) -> Result<Option<Claim>, (Key, Claim)> {
+    let ledger = node.settled().ledger.clone();
+    let until_us = match claim {
+        Claim::Until(until_us) => Some(until_us),
+        Claim::Undecided(slot) if ledger.undecided_line(key.shard, slot).next().is_some() => {
+            return Ok(Some(claim));
+        }
+        Claim::Undecided(slot) => {
+            let archive = node.archive().clone();
+            let found = Keeping::of(node.archive()).later(move |_| archive.find(key.shard, slot));
+            let verdict = found.await.and_then(Result::ok).ok_or((key, claim))?;
+            let accepted = verdict.filter(|it| it.decision == Decision::Accept);
+            accepted.map(|it| ledger.kept_until_us(it.closed_us))
+        }
+    };
+    Ok(until_us.filter(|&until_us| ledger.now_us() < until_us).map(Claim::Until))
+}
+
+/// The longest `data_kept` that may still bind. The ledger knows only when the last promise of earlier rules
+/// ends, and not how old its blocks can be.
+async fn longest_kept_us(node: &Handle) -> u64 {
+    let (ledger, succession) = (node.settled().ledger.clone(), node.succession());
+    if ledger.kept_until_us(0) <= ledger.now_us() {
+        return ledger.data_rules().kept_us();
+    }
+    let read = Keeping::of(node.archive()).later(move |_| {
+        let first_us = succession.first().genesis().data.unwrap_or_default().kept_us();
+        succession.handovers(0..u64::MAX).try_fold(first_us, |longest_us, handover| {
+            let changes = handover.ok()?.changes;
+            let rules = changes.iter().filter_map(Change::new_data_rules);
+            Some(rules.map(|it| it.kept_us()).fold(longest_us, u64::max))
+        })
+    });
+    read.await.flatten().unwrap_or(u64::MAX)
 }
 
 /// Each with the log time until which it is kept. It reads from the latest verdict back.
 async fn share_of(node: &Handle, mut unseen: Range<u64>) -> BTreeMap<Key, u64> {
     let (mut share, began_us) = (BTreeMap::new(), node.settled().ledger.now_us());
+    let longest_us = longest_kept_us(node).await;
     while !unseen.is_empty() {
         let (archive, range) = (node.archive().clone(), unseen.clone());
         let read = Keeping::of(node.archive()).later(move |_| {
@@ -74,7 +135,11 @@ async fn share_of(node: &Handle, mut unseen: Range<u64>) -> BTreeMap<Key, u64> {
         });
         let (verdicts, ledger) = (read.await.unwrap_or_default(), node.settled().ledger.clone());
         // After a change of the rules, an older block may be kept for longer than a newer one.
-        let is_over = |closed_us| closed_us + ledger.longest_kept_us() <= ledger.now_us();
+        let longest_us = longest_us.max(ledger.data_rules().kept_us());
+        let is_over = |closed_us: u64| {
+            let until_us = ledger.kept_until_us(closed_us).max(ledger.kept_until_us(0));
+            until_us.min(closed_us.saturating_add(longest_us)) <= ledger.now_us()
+        };
         if is_over(began_us) {
             break;
         } else if verdicts.is_empty() {

@@ -91,7 +91,10 @@ impl Socket for Wired {
 
 struct EmptyHanded(mpsc::Sender<Output>);
 
-/// Finds every block valid, and a little slower after each start.
+/// No lane vouches for a block that declares so many.
+pub const UNRUN_UNITS: u64 = 404;
+
+/// Finds every other block valid, and a little slower after each start.
 struct Voucher(mpsc::Sender<Output>, u8);
 
 impl Worker for Voucher {
@@ -99,7 +102,7 @@ impl Worker for Voucher {
         let time_us = 200_000 + u64::from(self.1);
         let reading =
             Reading { finding: Finding::Valid, time_us, ratio_ppm: 1_000_000, probe_ns: 1000 };
-        for open in ledger.open_blocks() {
+        for open in ledger.open_blocks().filter(|open| open.block.units != UNRUN_UNITS) {
             _ = self.0.try_send(Output::Reading(open.reference, reading));
         }
     }
