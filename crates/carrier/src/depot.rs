@@ -2,6 +2,7 @@
 
 use crate::{
     Figures, Folder, Key, Log, Message, Part, Purpose, Reason,
+    consignments::{Consignments, Standing},
     outbox::{Class, Job, Outbox, Party},
     parked::Parked,
     parts::cut,
@@ -50,6 +51,9 @@ pub struct Depot {
     /// When each shard's searches last asked for anything.
     turns: BTreeMap<u16, Instant>,
 
+    consignments: Consignments,
+    /// Those of them that are to be spread once they have been read.
+    spreading: BTreeSet<Key>,
     parked: Parked,
     outbox: Outbox,
 
@@ -61,7 +65,9 @@ pub struct Depot {
 impl Depot {
     pub fn new(me: ValidatorId, lines: Lines, folder: Arc<dyn Folder>, now: Instant) -> Self {
         let (log, open, stock, reading, damaged, wanted, searches, turns) = <_>::default();
-        let (parked, outbox, errands, figures) = <_>::default();
+        let (spreading, parked, outbox, errands, figures) = <_>::default();
+        let mut consignments = Consignments::default();
+        folder.loose().into_iter().for_each(|key| consignments.take(key, now));
         Self {
             folder,
             log,
@@ -74,6 +80,8 @@ impl Depot {
             searches,
             asking: Asking::new(Peers::new(me, lines)),
             turns,
+            consignments,
+            spreading,
             parked,
             outbox,
             next_sweep: now,
@@ -99,9 +107,10 @@ impl Depot {
         self.asking.peers.set_lines(lines);
     }
 
-    pub fn set_log(&mut self, log: Option<Arc<dyn Log>>) {
+    pub fn set_log(&mut self, log: Option<Arc<dyn Log>>, now: Instant) {
         self.open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
         (self.log, self.logs_shown) = (log, self.logs_shown + 1);
+        self.spread_for_open_blocks(now);
     }
 
     /// Asks for what is due, and says when to call again. Call it after anything else.
@@ -125,13 +134,17 @@ impl Depot {
                 turns.insert(key.shard, now);
             }
         }
-        let is_idle = self.stock.room() == 0 && self.parked.is_empty() && self.damaged.is_empty();
+        let is_idle = self.stock.room() == 0
+            && self.parked.is_empty()
+            && self.damaged.is_empty()
+            && self.consignments.is_empty();
         let sweep = (!is_idle).then_some(self.next_sweep);
         self.searches.values().map(|search| search.due).chain(sweep).min()
     }
 
     fn sweep(&mut self, now: Instant) {
         self.next_sweep = now + SWEPT_EVERY;
+        self.spread_for_open_blocks(now);
         self.parked.expire(now);
         self.outbox.expire(now);
         self.damaged.retain(|_, at| now < *at + DAMAGE_BELIEVED_FOR);
@@ -269,6 +282,9 @@ impl Depot {
             self.damaged.insert(key, now);
             self.pursue(key, now);
         }
+        if self.spreading.remove(&key) {
+            self.spread(key, now);
+        }
     }
 
     pub fn on_written(&mut self, key: &Key) {
@@ -344,13 +360,40 @@ impl Depot {
 
 /// Giving bytes.
 impl Depot {
-    pub fn spread(&mut self, key: Key, bytes: Bytes, now: Instant) {
-        if !self.add_whole(key, bytes, Payer::Shard(key.shard), now) {
-            return;
+    /// A producer has brought these.
+    pub fn consign(&mut self, key: Key, bytes: Bytes, now: Instant) {
+        if self.add_whole(key, bytes, Payer::Shard(key.shard), now) {
+            self.consignments.take(key, now);
+            self.spread(key, now);
         }
+    }
+
+    pub fn note_turned_away(&mut self, key: &Key) {
+        self.consignments.note_turned_away(key);
+    }
+
+    fn spread_for_open_blocks(&mut self, now: Instant) {
+        let standing = |key: &Key| match self.log.as_ref().filter(|_| self.open.contains(key)) {
+            None => Standing::Unlogged,
+            Some(log) if log.holders(key).is_empty() => Standing::Awaited,
+            Some(_) => Standing::Held,
+        };
+        for key in self.consignments.review(standing, |key| self.folder.is_loose(key), now) {
+            if self.stock.whole(&key).is_some() {
+                self.spread(key, now);
+            } else if self.has_copy(&key) {
+                self.spreading.insert(key);
+                self.read(key);
+            }
+        }
+    }
+
+    fn spread(&mut self, key: Key, now: Instant) {
         let is_due = |at: Option<Instant>| at.is_none_or(|at| now >= at + SPREADS_APART);
-        let Some(item) = self.stock.item_mut(&key).filter(|it| is_due(it.spread)) else { return };
+        let item = self.stock.item_mut(&key).filter(|it| it.whole.is_some() && is_due(it.spread));
+        let Some(item) = item else { return };
         item.spread = Some(now);
+        self.consignments.note_spread(&key, now);
         for index in 0..key.parts() {
             let (peers, mut keepers) = (&self.asking.peers, self.keepers(&key, index));
             let mut reason = Reason::ToKeep;

@@ -17,6 +17,12 @@ pub trait Folder: Send + Sync + 'static {
     /// Whether a copy is there, and durable.
     fn has(&self, key: &Key) -> bool;
 
+    /// Whether a copy is there that no verdict keeps. It may be the only one of a block that is yet to be run.
+    fn is_loose(&self, key: &Key) -> bool;
+
+    /// All such copies.
+    fn loose(&self) -> Vec<Key>;
+
     /// The caller checks the bytes.
     fn read(&self, key: Key) -> Later<Option<Bytes>>;
 
@@ -37,6 +43,14 @@ impl MemoryFolder {
 impl Folder for MemoryFolder {
     fn has(&self, key: &Key) -> bool {
         self.copies().contains_key(key)
+    }
+
+    fn is_loose(&self, key: &Key) -> bool {
+        self.has(key)
+    }
+
+    fn loose(&self) -> Vec<Key> {
+        self.copies().keys().copied().collect()
     }
 
     fn read(&self, key: Key) -> Later<Option<Bytes>> {

@@ -35,6 +35,7 @@ pub(crate) enum Call {
     /// One of those for this key has been dropped.
     Dropped(Key),
     Spread(Key, Bytes),
+    TurnedAway(Key),
 }
 
 #[derive(Clone)]
@@ -62,9 +63,15 @@ impl Carrier {
         Fetch { key, bytes, calls: self.calls.clone() }
     }
 
-    /// Sends the bytes to their keepers. The caller has checked the block that names them. Repeats are cheap.
+    /// Sends the bytes to their keepers, and does so again from the folder if their block is logged much later.
+    /// The caller has checked that block. Repeats are cheap.
     pub fn spread(&self, key: Key, bytes: Bytes) {
         _ = self.calls.send(Call::Spread(key, bytes));
+    }
+
+    /// The producer of bytes that were to be spread has been told to send them again.
+    pub fn note_turned_away(&self, key: Key) {
+        _ = self.calls.send(Call::TurnedAway(key));
     }
 
     pub fn figures(&self) -> Figures {

@@ -8,6 +8,7 @@
 //! The `Depot` makes all decisions, without IO. The [`Porter`] drives it on a thread of its own, between
 //! the [`Carrier`] that lanes and clients hold, the [`Folder`], and the [`Dock`] in the node's loop.
 
+mod consignments;
 mod depot;
 mod dock;
 mod folder;

@@ -115,7 +115,7 @@ impl Porter {
                 },
                 Ok(()) = self.log.changed() => {
                     let log = self.log.borrow_and_update().clone();
-                    self.depot.set_log(log);
+                    self.depot.set_log(log, Instant::now());
                 }
                 Some(done) = self.errands.next() => self.on_done(done),
                 Some(call) = self.calls.calls.recv() => self.on_call(call),
@@ -132,6 +132,7 @@ impl Porter {
 
     /// Returns when there is more to do.
     fn follow_through(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.depot.step(now);
         for errand in self.depot.take_errands() {
             match errand {
                 Errand::Read(key) => {
@@ -141,7 +142,6 @@ impl Porter {
                 Errand::Deliver(key, bytes, has_copy) => self.deliver(key, bytes, has_copy),
             }
         }
-        let due = self.depot.step(now);
         self.depot.take_said().into_iter().for_each(|(to, message)| self.send(to, message));
         while self.long.capacity() > 0
             && let Some((to, message)) = self.depot.next_part(now)
@@ -174,7 +174,8 @@ impl Porter {
             }
             Call::Dropped(key) if self.waiters.contains_key(&key) => self.review(key),
             Call::Dropped(_) => {}
-            Call::Spread(key, bytes) => self.depot.spread(key, bytes, Instant::now()),
+            Call::Spread(key, bytes) => self.depot.consign(key, bytes, Instant::now()),
+            Call::TurnedAway(key) => self.depot.note_turned_away(&key),
         }
     }
 

@@ -50,6 +50,10 @@ pub const IDLE_PARTS_KEPT_FOR: Duration = secs(30);
 pub const IDLE_COPY_KEPT_FOR: Duration = secs(3);
 /// Producers repeat a block every second or so, and its keepers rarely lose anything.
 pub const SPREADS_APART: Duration = secs(10);
+/// Well inside [`IDLE_PARTS_KEPT_FOR`]. Keepers may also have restarted.
+pub const KEEPERS_TRUSTED_FOR: Duration = secs(20);
+/// A producer that is turned away has been held for 2 s, and soon tries again.
+pub const PRODUCER_RETURNS_WITHIN: Duration = secs(5);
 pub const SWEPT_EVERY: Duration = secs(1);
 /// A failed read may have been a passing fault.
 pub const DAMAGE_BELIEVED_FOR: Duration = secs(60);

@@ -42,6 +42,14 @@ impl Folder for Keeping {
         self.0.has(&(key.shard, key.content))
     }
 
+    fn is_loose(&self, key: &Key) -> bool {
+        self.0.is_unkept(&(key.shard, key.content))
+    }
+
+    fn loose(&self) -> Vec<Key> {
+        self.0.unkept().into_iter().map(|(shard, content)| Key { shard, content }).collect()
+    }
+
     fn read(&self, Key { shard, content }: Key) -> Later<Option<Bytes>> {
         let read = self.later(move |folder| folder.read(&(shard, content)));
         Box::pin(async { read.await.flatten() })

@@ -132,6 +132,16 @@ impl BlockFolder {
         self.holdings.lock().loose_bytes(shard)
     }
 
+    /// Whether it has the part, and no verdict has kept that.
+    pub fn is_unkept(&self, part: &Part) -> bool {
+        self.holdings.lock().is_unkept(part)
+    }
+
+    /// All such parts.
+    pub fn unkept(&self) -> Vec<Part> {
+        self.holdings.lock().unkept().collect()
+    }
+
     pub fn bytes(&self) -> BlockBytes {
         self.holdings.lock().bytes()
     }

@@ -3,6 +3,7 @@
 mod network;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lattice_carrier::{
     Folder, Key, Later, MOST_STOCK_BYTES, Message, PART_BYTES, Part, Purpose, Reason, Tamper,
 };
@@ -10,7 +11,7 @@ use lattice_link::{
     Bulk,
     timers::{ms, secs},
 };
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{Content, ValidatorId};
 use network::Network;
 use std::{future::ready, io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -131,6 +132,57 @@ async fn a_holder_that_the_log_does_not_name_is_found() {
     }
 }
 
+/// Each has a door of its own, and ten runners. Returns the longest wait.
+async fn log_and_run(network: &Network, blocks: &[(Key, Bytes)]) -> Duration {
+    blocks.iter().for_each(|(key, _)| network.log(*key, Some(Vec::new())));
+    let runs = blocks.iter().map(|block| network.fetch(140..150, block, Purpose::Run));
+    longest(join_all(runs).await.concat())
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_that_are_logged_long_after_their_bytes_came_need_no_search() {
+    let network = Network::honest(150);
+    let blocks = Vec::from_iter((0..100).map(|shard| network.block(shard, 10_000)));
+    (0..).zip(&blocks).for_each(|(door, block)| network.submit(door, block));
+    sleep(secs(45)).await;
+    let wait = log_and_run(&network, &blocks).await;
+    assert!(wait < ms(1500), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_those_whose_doors_have_restarted() {
+    let block = |shard: u16| {
+        let bytes = Bytes::from(vec![shard as u8; 10_000]);
+        (Key { shard, content: Content::of(&bytes).unwrap() }, bytes)
+    };
+    let disk = |me, folder: Arc<dyn Folder>| {
+        let (key, bytes) = block(me);
+        drop(folder.write(key, bytes));
+        folder
+    };
+    let network = Network::new(150, |_| None, disk);
+    sleep(secs(45)).await;
+    let wait = log_and_run(&network, &Vec::from_iter((0..100).map(block))).await;
+    assert!(wait < ms(1500), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_the_doors_that_turned_a_block_away_only_the_last_spreads_it_again() {
+    let network = Network::honest(20);
+    let block = network.block(0, MB);
+    for (door, pause) in (0..5).zip([0, 0, 0, 45, 1]) {
+        network.submit(door, &block);
+        network.carriers[usize::from(door)].note_turned_away(block.0);
+        sleep(secs(pause)).await;
+    }
+    let sent = || Vec::from_iter(network.carriers.iter().map(|it| it.figures().bytes_sent));
+    let before = sent();
+    network.log(block.0, Some(Vec::new()));
+    sleep(secs(10)).await;
+    assert_eq!(sent(), before);
+    assert!(longest(network.fetch(10..20, &block, Purpose::Run).await) < secs(1));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_copy_is_served_to_no_one_and_is_replaced() {
     let network = Network::honest(7);
@@ -231,6 +283,14 @@ struct FullDisk(Arc<dyn Folder>, Instant);
 impl Folder for FullDisk {
     fn has(&self, key: &Key) -> bool {
         self.0.has(key)
+    }
+
+    fn is_loose(&self, key: &Key) -> bool {
+        self.0.is_loose(key)
+    }
+
+    fn loose(&self) -> Vec<Key> {
+        self.0.loose()
     }
 
     fn read(&self, key: Key) -> Later<Option<Bytes>> {

@@ -2,8 +2,8 @@
 
 use crate::cluster::{Cluster, UNRUN_UNITS, pass};
 use lattice_protocol::{
-    Block, BlockReading, Committee, Content, DataRules, Decision, Entry, Finding, Genesis, Manifest, Parent,
-    Reading, Rules, Secret,
+    Block, BlockReading, Committee, Content, DataRules, Decision, Entry, Finding, Genesis,
+    Manifest, Parent, Reading, Rules, Secret,
 };
 use lattice_store::Part;
 

@@ -69,6 +69,10 @@ impl Holding {
     fn is_held(&self) -> bool {
         self.is_whole && !matches!(self.state, State::LeavingSince(_))
     }
+
+    fn is_unkept(&self) -> bool {
+        self.is_held() && self.kept_until_s == 0
+    }
 }
 
 impl Holdings {
@@ -115,6 +119,14 @@ impl Holdings {
 
     pub fn loose_bytes(&self, shard: u16) -> u64 {
         self.loose.get(&shard).copied().unwrap_or(0)
+    }
+
+    pub fn is_unkept(&self, part: &Part) -> bool {
+        self.parts.get(part).is_some_and(Holding::is_unkept)
+    }
+
+    pub fn unkept(&self) -> impl Iterator<Item = Part> {
+        self.parts.iter().filter(|(_, it)| it.is_unkept()).map(|(part, _)| *part)
     }
 
     pub fn bytes(&self) -> BlockBytes {

@@ -40,6 +40,11 @@ impl Parcel {
         Ok([data?, code?].map(|bytes| bytes.map(Bytes::from)))
     }
 
+    /// A node has asked for the bytes, so the next try brings them unless one has just done so.
+    pub fn note_lack(&self, now: Duration, sent: &mut Option<Duration>) {
+        sent.take_if(|at| now >= *at + SENT_AGAIN_AFTER);
+    }
+
     /// What goes with a try at `now`, given when a node was last sent the bytes without an error.
     pub fn due_load(
         &self,
