@@ -4,8 +4,8 @@ mod inbox;
 mod still;
 
 use crate::{
-    Departure, Fence, Fork, Outdated, Switch, Wait, chain::Stakes, horizon::Horizon, petitions,
-    timers::LONGEST_REFRESH,
+    Departure, Fence, Fork, Outdated, Retention, Switch, Wait, chain::Stakes, horizon::Horizon,
+    petitions, timers::LONGEST_REFRESH,
 };
 use inbox::Inbox;
 use lattice_carrier::Carrier;
@@ -142,6 +142,7 @@ pub struct Handle {
     carrier: Carrier,
     published: Arc<Mutex<Published>>,
     inbox: Arc<Mutex<Inbox>>,
+    retention: Arc<Mutex<Retention>>,
     last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
     submissions: mpsc::Sender<Request>,
@@ -186,6 +187,7 @@ impl Handle {
             carrier,
             published,
             inbox: Arc::default(),
+            retention: Arc::default(),
             last_turn,
             applied,
             submissions,
@@ -205,6 +207,14 @@ impl Handle {
     pub fn succession(&self) -> StoredSuccession {
         let succession = self.published().succession.clone();
         StoredSuccession::clone(&succession)
+    }
+
+    /// It reaches as far as [`Self::succession`], and its first use reads all handovers from the disk.
+    pub fn retention(&self) -> Retention {
+        let mut retention = self.retention.lock().expect("no holder panics");
+        let succession = self.published().succession.clone();
+        retention.follow(&succession);
+        retention.clone()
     }
 
     /// Without its handovers. `None` until a snapshot of this protocol is final.

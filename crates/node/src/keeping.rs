@@ -1,6 +1,9 @@
 //! The store's folder of blocks' bytes, as the carrier and the door use it, and its upkeep.
 
 mod restock;
+mod retention;
+
+pub use retention::Retention;
 
 use crate::Handle;
 use bytes::Bytes;

@@ -158,11 +158,12 @@ fn find(api: &Api, shard: u16, slot: u32, part: BlockPart) -> Result<Download, E
         ErrorCode::NotFound.because(format!("shard {shard}, slot {slot}: no block is in the log"))
     })?;
     let download = Download::of_verdict(&verdict, part)?;
+    let until_us = api.node.retention().until_us(ledger, verdict.closed_us);
     // Later blocks may have named the same code.
-    let is_kept = ledger.now_us() <= ledger.kept_until_us(verdict.closed_us)
-        || api.node.archive().blocks().has(&(shard, download.content));
+    let is_kept =
+        ledger.now_us() <= until_us || api.node.archive().blocks().has(&(shard, download.content));
     is_kept.then_some(download).ok_or_else(|| {
-        let kept_s = ledger.data_rules().kept_s;
-        ErrorCode::NotKept.because(format!("validators keep a block's bytes for {kept_s} s"))
+        let kept_s = (until_us - verdict.closed_us) / 1_000_000;
+        ErrorCode::NotKept.because(format!("validators kept this block's bytes for {kept_s} s"))
     })
 }

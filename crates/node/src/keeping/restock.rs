@@ -7,7 +7,7 @@ use super::Keeping;
 use crate::Handle;
 use lattice_carrier::{Folder, Key, Purpose};
 use lattice_ledger::Ledger;
-use lattice_protocol::{Change, Decision, Digest, ValidatorId};
+use lattice_protocol::{Decision, Digest, ValidatorId};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tokio::{
     task::JoinSet,
@@ -105,41 +105,19 @@ async fn renewed(node: &Handle, key: Key, claim: Claim) -> Result<Option<Claim>,
     Ok(until_us.filter(|&until_us| ledger.now_us() < until_us).map(Claim::Until))
 }
 
-/// The longest `data_kept` that may still bind. The ledger knows only when the last promise of earlier rules
-/// ends, and not how old its blocks can be.
-async fn longest_kept_us(node: &Handle) -> u64 {
-    let (ledger, succession) = (node.settled().ledger.clone(), node.succession());
-    if ledger.kept_until_us(0) <= ledger.now_us() {
-        return ledger.data_rules().kept_us();
-    }
-    let read = Keeping::of(node.archive()).later(move |_| {
-        let first_us = succession.first().genesis().data.unwrap_or_default().kept_us();
-        succession.handovers(0..u64::MAX).try_fold(first_us, |longest_us, handover| {
-            let changes = handover.ok()?.changes;
-            let rules = changes.iter().filter_map(Change::new_data_rules);
-            Some(rules.map(|it| it.kept_us()).fold(longest_us, u64::max))
-        })
-    });
-    read.await.flatten().unwrap_or(u64::MAX)
-}
-
 /// Each with the log time until which it is kept. It reads from the latest verdict back.
 async fn share_of(node: &Handle, mut unseen: Range<u64>) -> BTreeMap<Key, u64> {
-    let (mut share, began_us) = (BTreeMap::new(), node.settled().ledger.now_us());
-    let longest_us = longest_kept_us(node).await;
+    let (mut share, began_us) = (BTreeMap::<_, u64>::new(), node.settled().ledger.now_us());
     while !unseen.is_empty() {
-        let (archive, range) = (node.archive().clone(), unseen.clone());
+        let (reader, range) = (node.clone(), unseen.clone());
         let read = Keeping::of(node.archive()).later(move |_| {
             let latest = range.rev().take(VERDICTS_A_READ as usize);
-            Vec::from_iter(latest.map_while(|sequence| archive.get(sequence).ok().flatten()))
+            let verdicts = latest.map_while(|it| reader.archive().get(it).ok().flatten());
+            (Vec::from_iter(verdicts), reader.retention())
         });
-        let (verdicts, ledger) = (read.await.unwrap_or_default(), node.settled().ledger.clone());
-        // After a change of the rules, an older block may be kept for longer than a newer one.
-        let longest_us = longest_us.max(ledger.data_rules().kept_us());
-        let is_over = |closed_us: u64| {
-            let until_us = ledger.kept_until_us(closed_us).max(ledger.kept_until_us(0));
-            until_us.min(closed_us.saturating_add(longest_us)) <= ledger.now_us()
-        };
+        let (verdicts, retention) = read.await.unwrap_or_default();
+        let ledger = node.settled().ledger.clone();
+        let is_over = |closed_us| retention.is_all_over(&ledger, closed_us);
         if is_over(began_us) {
             break;
         } else if verdicts.is_empty() {
@@ -154,7 +132,8 @@ async fn share_of(node: &Handle, mut unseen: Range<u64>) -> BTreeMap<Key, u64> {
             let block = verdict.statement().filter(|_| verdict.decision == Decision::Accept);
             for key in block.iter().flat_map(Key::all_of) {
                 if is_drawn(&key, node.validator(), ledger.rules().validators) {
-                    share.entry(key).or_insert(ledger.kept_until_us(verdict.closed_us));
+                    let until_us = share.entry(key).or_default();
+                    *until_us = retention.until_us(&ledger, verdict.closed_us).max(*until_us);
                 }
             }
         }

@@ -75,6 +75,12 @@ impl Cluster {
         assert_eq!(accepted.count(), verdicts);
     }
 
+    async fn set(&self, rules: DataRules) {
+        self.pass_motion(vec![rules.into()]).await;
+        self.await_changes().await;
+        assert_eq!(self.node(0).settled().ledger.data_rules(), rules);
+    }
+
     fn wipe_and_start(&mut self, node: usize) {
         self.kill(node);
         self.machines[node].disk = <_>::default();
@@ -189,12 +195,24 @@ async fn a_promise_of_earlier_rules_outlasts_two_changes_and_a_wipe() {
     let mut cluster = Cluster::with_one_holder().await;
     let short = DataRules { kept_s: 60, ..DataRules::default() };
     for (rules, pause_s) in [(short, 2400), (DataRules { bytes_per_s: 1 << 20, ..short }, 0)] {
-        cluster.pass_motion(vec![rules.into()]).await;
-        cluster.await_changes().await;
-        assert_eq!(cluster.node(0).settled().ledger.data_rules(), rules);
+        cluster.set(rules).await;
         pass(pause_s).await;
     }
     cluster.wipe_and_start(1);
     pass(40).await;
     assert_eq!((cluster.owes(1), cluster.holds_the_bytes(1)), (Some(0), true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_rule_calls_for_no_bytes_whose_time_was_over() {
+    let mut cluster = Cluster::with_bytes_on_the_first(None).await;
+    cluster.set(DataRules { kept_s: 10, ..DataRules::default() }).await;
+    cluster.node(0).archive().blocks().write(&part(), &DATA.into()).unwrap();
+    cluster.log(with_data(block(1, 1, None))).await;
+    pass(100).await;
+    assert!(cluster.served(0).len() == 1 && !cluster.holds_the_bytes(0));
+    cluster.set(DataRules::default()).await;
+    cluster.wipe_and_start(1);
+    pass(40).await;
+    assert_eq!(cluster.owes(1), Some(0));
 }
