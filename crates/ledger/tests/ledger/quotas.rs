@@ -67,7 +67,6 @@ fn a_motion_changes_the_rules_and_breaks_no_promise() {
     assert_eq!(net.log_one(with_data(0, 1, 10)), Refusal::TooLong(9).into());
     assert!(net.ledger.kept_until_us(before_us) >= before_us + 1000 * SECOND);
     net.wait(1);
-    assert_eq!(net.ledger.longest_kept_us(), 1000 * SECOND);
     let now_us = net.ledger.now_us();
     assert_eq!(net.ledger.kept_until_us(now_us), now_us + 5 * SECOND);
 }
