@@ -4,7 +4,7 @@ Each entry tells one decision: the problem and how it was found, the options tha
 An entry describes the code of its day and is not kept up to date, so its file names, types and rule numbers may be gone. [The docs](../README.md#documentation) describe today's product.
 A `.patch` beside an entry holds a design that lost.
 
-[The index](INDEX.md) lists every entry by crate, with the key decisions and the undone fixes first. This page is a shorter way in: the decisions that shape the system, and the designs that they replaced.
+[The index](INDEX.md) lists every entry by crate, with the key decisions and the undone fixes first. This page is a shorter way in: the decisions that shape the system, and the designs that they replaced. [The decisions of 0.7.0](decisions-of-0.7.0.md) have a guide of their own.
 
 Each entry has a header under its title, from which `python journal/index.py` writes that index:
 
@@ -43,10 +43,10 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Blocks wait at the door in the order of their waits, and shards are charged for lane time | [one-door-rule](one-door-rule.md), [who-bears-a-backlog](who-bears-a-backlog.md) |
 | The door admits what the log is seen to carry, and nodes offer only about what it takes | [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md) |
 | A validator can have several lanes, each with the chain's executor in a confined worker | [lanes](lanes.md), [worker](worker.md), [confinement](confinement.md) |
-| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [tries-at-a-store](tries-at-a-store.md), [check-executor](check-executor.md) |
+| A validator fetches only the blocks that it must run | [data-on-demand](data-on-demand.md), [check-executor](check-executor.md) |
 | Runs are timed on the CPU clock, and a lane samples its speed at drawn moments | [timing-noise](timing-noise.md), [sampling-the-speed](sampling-the-speed.md), [a-calls-cost-in-every-slice](a-calls-cost-in-every-slice.md) |
 | A node does not start with a probe whose work has changed unannounced | [a-changed-probe](a-changed-probe.md) |
-| A data source has a process of its own, and a shard pays for all the lane time that it wastes | [source-that-ended-its-node](source-that-ended-its-node.md), [charging-for-wasted-lane-time](charging-for-wasted-lane-time.md) |
+| A shard pays for all the lane time that it wastes | [charging-for-wasted-lane-time](charging-for-wasted-lane-time.md) |
 
 ### The log and the network
 
@@ -120,4 +120,5 @@ The headers of entries from before 0.7.0 are model-labelled, from each entry's n
 | Restores were inferred from files, and `trust` could give up history: [lost-records](lost-records.md), [rejoining](rejoining.md), [stopped-quorums](stopped-quorums.md) | [the-hold](the-hold.md), [anchors](anchors.md) |
 | A new release ran the old one as its child: [upgrades-without-a-halt](upgrades-without-a-halt.md), [finishing-the-switch](finishing-the-switch.md), [a-failed-switch](a-failed-switch.md) | [staged-programs](staged-programs.md) |
 | Fetches took turns, and missing data was a rejection: [turns-at-a-store](turns-at-a-store.md) | [parking](parking.md) |
+| A chain's data source ran in a process of its own: [source-that-ended-its-node](source-that-ended-its-node.md), [tries-at-a-store](tries-at-a-store.md) | [handing-over-the-bytes](handing-over-the-bytes.md) |
 | An election was made in parts: [elections-in-parts](elections-in-parts.md) | [an-election-is-one-handover](an-election-is-one-handover.md) |

@@ -533,3 +533,25 @@ Undisputed blocks, 211 traced: waits of 5.78 / 10.60 s, limits of 0.70 / 1.07 s.
 ### What stands in the way now
 
 The median block of the outage waits 1.2 s to be logged and 4.2 s in the log. Its last tenth of machines wait 1.9 s for a lane, while the mean lane is 54% busy over the run. So the slowest lanes are still the bottleneck, at 54 runs a block against the 44 that it needs.
+
+## The busiest hosts are not busy with us
+
+One run of each at `2a8ee064`, whose log and planner are those of `9d21bb25`, on 120 new machines and seeds 9501 and 9502. P1 to P7 held, and all 26 and all 40 bad blocks were punished.
+
+| | `world-storm` | `world-outage` |
+|---|---|---|
+| p99, disputed / undisputed | 3.8 / 3.2 s | **13.5 / 13.9 s** |
+| The median undisputed block | 2.0 s | 9.1 s |
+| Runs for each block | 47 | 56 |
+| The median host and the busiest, % busy | 32, 84 | 36, 87 |
+| Of the busiest host's time, % that the hypervisor took | 59 | 57 |
+| Hosts over 60% busy | 12 | 9 |
+
+**The outage's 10.1 / 10.7 s was the better of two draws.** The same planner took 3 s longer on another seed and other machines.
+
+We had always taken the busiest hosts for those with slow processors or with leaders. Their `/proc/stat` shows that our processes use about 30% on all of them, and that the rest is stolen time. More machines would not have cured that.
+So a tenth of the validators are slow at random, in a way that their probes do not show, and most blocks have a seat on one of them.
+
+## Candidates for the release
+
+**The question.** Three changes were made from those traces: a leader's ticket comes in time, blocks get reserves for stragglers, and the planner's change for the outage. The simulator has no stolen time, and one host cannot carry this load. Does each gain by itself, on the same machines and seed as a run without it?
