@@ -1,6 +1,6 @@
-# Seed 565 is late, and one mend failed
+# Seed 565 was late, since log time lost a trip with each new leader
 
-Date: 2027-01-10 · Kind: bug · Crate: ledger · Status: stands
+Date: 2027-01-10 · Kind: bug · Crate: node · Status: stands
 
 **Found by** CI's `fault-seeds`, at `ed01a387` (60.4 s) and at `9d21bb25` (61.7 s). It passed at `24f34ae4`, and we do not know which change moved it. Its faults were in time with all of 36 other timings (`seeds 1000 --count 36 --faults-of 565`).
 
@@ -17,6 +17,21 @@ The second row is new with terms of two views: a new leader counts from when it 
 **What failed.** [The patch](seed-565.patch) keeps twelve heights from the wait for a first slash, not six. The disputes closed at the same height, so either that wait does not bind here or it missed the earlier height narrowly. Raising the number until this seed passed would have fitted the seed, so we dropped it.
 
 **What is left to try.** Let a new leader count from its parent's proposal, or take the mean of two steps. Both move every seed, and there was no time to sweep them. The seed keeps its limit, and is now a test that is expected to fail, under K13. **That is a weaker check,** since it had to pass before.
+
+## Later: the mend
+
+A node already counts what log time owes, and makes that up when it leads. But on slow heights it made up nothing once the debt was over 1.9 s, lest a needed voter should wait for each catch-up. Here the debt passed that mark within two terms, and then stayed there.
+
+A new leader now always makes up half a round trip, if it has measured that much debt. Every voter has seen that time go by, so none waits for it. We did not simply add the trip, since a former leader would then count it twice, and a wrong round trip could run the clock fast.
+Where the debt is small and a trip is under 0.9 s, as on every network of the targets, steps are as before.
+
+| | Before | After |
+|---|---|---|
+| Seed 565 | 61.7 s | 53.9 s |
+| Its faults with 11 other timings, the longest wait of each | 37.0 to 59.5 s | 36.6 to 56.7 s, with ten shorter and one 1.7 s longer |
+| Log time ÷ real time, among nine real processes on round trips of 2.4 s, side by side on three seeds | 0.879, 0.882, 0.882 | 1.000, 0.990, 0.989 |
+
+Undisputed blocks wait for no deadline, and took as long as before. The seed must pass in CI again.
 
 ## Other checks that the same changes moved
 

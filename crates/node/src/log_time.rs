@@ -95,14 +95,16 @@ impl Drift {
         if has_missed { Self { lateness: MAX_STEP, ..self } } else { self }
     }
 
-    /// The step of a child, after a quorum has been `up` for this long.
-    pub fn step_us(&self, up: Duration, now: Instant) -> u64 {
+    /// The step of a child, after a quorum has been `up` for this long. This height took at least a
+    /// `trip` to reach the child's leader, which is zero if it made both.
+    pub fn step_us(&self, up: Duration, trip: Duration, now: Instant) -> u64 {
         let holds_outage = up < now - self.seen;
         // A slow height may have waited for a voter that finds log time early. Each further
-        // catch-up would add to its wait at every later height. A small debt cannot add much, and on
-        // long paths each change of leader leaves one.
-        let may_catch_up = !holds_outage && (up <= MAX_AHEAD || self.owed <= MAX_AHEAD + CATCH_UP);
-        let catch_up = if may_catch_up { self.owed.min(CATCH_UP) } else { Duration::ZERO };
+        // catch-up would add to its wait at every later height. A small debt cannot add much.
+        let may_catch_up = up <= MAX_AHEAD || self.owed <= MAX_AHEAD + CATCH_UP;
+        // Every voter has seen the trip go by, so none waits for that.
+        let most = if may_catch_up { trip.max(CATCH_UP) } else { trip };
+        let catch_up = if holds_outage { Duration::ZERO } else { self.owed.min(most) };
         ((up + catch_up).min(MAX_STEP).as_micros() as u64).max(1)
     }
 
@@ -207,7 +209,7 @@ mod tests {
                 uptime.note_certified(Duration::ZERO, now);
             }
             let up = uptime.since(drift.seen, Duration::ZERO, now);
-            let step_us = drift.step_us(up, now);
+            let step_us = drift.step_us(up, Duration::ZERO, now);
             assert_eq!(drift.judge(step_us, Duration::ZERO, now), Step::Fair);
             drift = drift.after(step_us, up, now);
             step_us / 1000
@@ -239,7 +241,7 @@ mod tests {
         for height in 0..200 {
             let leader = height / 4 % leaders;
             now = drifts[leader].seen + 2 * hop;
-            let step_us = drifts[leader].step_us(2 * hop, now);
+            let step_us = drifts[leader].step_us(2 * hop, Duration::ZERO, now);
             for (node, drift) in drifts.iter_mut().enumerate() {
                 let seen = if node == leader { now } else { now + hop };
                 assert_eq!(drift.judge(step_us, Duration::ZERO, seen), Step::Fair);
@@ -250,12 +252,32 @@ mod tests {
         Duration::from_micros(log_time_us).div_duration_f64(now - start)
     }
 
+    /// A height takes three trips, and a new leader has seen only two of them.
+    #[test]
+    fn log_time_loses_no_trip_to_terms_of_two_views() {
+        let (start, trip) = (Instant::now(), Duration::from_millis(1200));
+        let (mut drifts, mut steps) = ([Drift::none(start); 9], Vec::new());
+        for height in 1..200 {
+            let (leader, now) = (height as usize / 2 % drifts.len(), start + 3 * trip * height);
+            let missed = if height % 2 == 0 { trip } else { Duration::ZERO };
+            let step_us = drifts[leader].step_us(now - drifts[leader].seen, missed, now);
+            for (node, drift) in drifts.iter_mut().enumerate() {
+                let seen = if node == leader { now } else { now + trip };
+                assert_eq!(drift.judge(step_us, Duration::ZERO, seen), Step::Fair);
+                *drift = drift.after(step_us, seen - drift.seen, seen);
+            }
+            steps.push(Duration::from_micros(step_us));
+        }
+        let pace = steps.iter().sum::<Duration>().div_duration_f64(3 * trip * steps.len() as u32);
+        assert!((0.97..=1.0).contains(&pace), "{pace}");
+    }
+
     #[test]
     fn slow_heights_make_up_no_large_debt() {
         let drift = Drift { owed: MAX_STEP, ..Drift::none(Instant::now()) };
         let step_ms = |ms| {
             let up = Duration::from_millis(ms);
-            drift.step_us(up, drift.seen + up) / 1000
+            drift.step_us(up, Duration::ZERO, drift.seen + up) / 1000
         };
         assert_eq!([step_ms(500), step_ms(1500)], [1400, 1500]);
     }
@@ -295,7 +317,7 @@ mod tests {
         for lie_us in [Some(1_900_000), Some(1), None].into_iter().cycle().take(90) {
             let now = drift.seen + gap;
             let lie_us = lie_us.filter(|&us| drift.judge(us, Duration::ZERO, now) == Step::Fair);
-            let step_us = lie_us.unwrap_or(drift.step_us(gap, now));
+            let step_us = lie_us.unwrap_or(drift.step_us(gap, Duration::ZERO, now));
             (drift, log_time_us) = (drift.after(step_us, gap, now), log_time_us + step_us);
         }
         let most = (drift.seen - start) * 21 / 20 + MAX_AHEAD;

@@ -85,7 +85,9 @@ fn known_issue_k82_blocks_keep_their_minute_if_their_bytes_are_more_than_the_lin
         Traffic { scenario: "traffic.work = '100ms'".into(), liars: Vec::new(), lasts: 90_000 };
     let cargo = Some(Cargo { lengths: &[3_000_000], ..LONG });
     let plan = Plan { traffic, cargo, ..plan(4, 10_000, faults.collect()) };
-    let Err(error) = run(&plan) else { return };
+    let Some(error) = (0..6).find_map(|seed| run(&plan.clone().timed_by(seed)).err()) else {
+        return;
+    };
     let cause = error.root_cause().to_string();
     let delays = ["late:", "no progress:", "data: a client cannot get"];
     assert!(!delays.iter().any(|it| cause.starts_with(it)), "the lines held up verdicts or bytes");

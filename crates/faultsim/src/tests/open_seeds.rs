@@ -92,18 +92,21 @@ fn known_issue_k70_seed_45700071_keeps_its_minute() {
     assert_never_late(45_700_071, 45_700_071, "a dispute beside elections");
 }
 
+/// The same wait, and then a term that is lost to a double signer (`journal/the-sweep-before-0.7.0.md`).
+#[test]
+#[should_panic(expected = "a lost term after a whole window made verdicts late")]
+fn known_issue_k70_seed_10814013_keeps_its_minute() {
+    for seed in 1004..1028 {
+        let plan = Plan::new(10_814_013).timed_by(seed).with_data();
+        assert_not_late(&plan, "a lost term after a whole window");
+    }
+}
+
 /// The power goes as an election's era ends, and heights then take over 2 s (`journal/a-sweep-of-0.7.0.md`).
 #[test]
 #[should_panic(expected = "the hold at the era's end made verdicts late")]
 fn known_issue_k12_seed_45000023_keeps_its_minute() {
     assert_not_late(&Plan::new(45_000_023), "the hold at the era's end");
-}
-
-/// Heights take 3.6 s, and a dispute needs a silent third to slash its backers (`journal/seed-565.md`).
-#[test]
-#[should_panic(expected = "the wait for a first slash made verdicts late")]
-fn known_issue_k13_seed_565_keeps_its_minute() {
-    assert_not_late(&Plan::new(565), "the wait for a first slash");
 }
 
 /// A growth needs a newcomer that starts on slow disks (`journal/rows-that-stay-late.md`).
