@@ -3,9 +3,12 @@
 use super::*;
 use crate::{
     Outcome,
+    network::Weather,
     plan::{Course, FOR_GOOD, Reform},
+    witness::Fuse,
 };
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{ValidatorId, VoteKind};
+use rayon::prelude::*;
 
 /// Operators ask for each set as soon as the one before has passed. All machines are healed.
 fn through(sets: &[&[ValidatorId]], heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
@@ -85,6 +88,39 @@ fn newcomers_that_make_up_a_bare_quorum_do_not_hold_finality_back() {
     plan.traffic.lasts = 60_000;
     let summary = run(&plan).unwrap();
     assert!(summary.seats == 6 && summary.longest_standstill_ms < 10_000, "{summary:?}");
+}
+
+/// The new era has no quorum without a newcomer. From `heal_at` on, paths take 0.8 s each way.
+fn two_of_four_replaced(seed: u64, heal_at: Millis, mut faults: Vec<(Millis, Fault)>) -> Plan {
+    let far = Weather { delay: 732, jitter: 100, loss: 0.01, ..Weather::default() };
+    faults.push((heal_at, Fault::Weather(far)));
+    let mut plan = elected(through(&[&[0, 1, 2, 3], &[0, 1, 4, 5]], heal_at, faults));
+    plan.traffic.scenario =
+        "traffic = { work = '100ms', hot_shards = 1, hot_slot = '2500ms' }".into();
+    Plan { seed, style: Style::Chaos, ..plan }
+}
+
+/// If they sat it out, the log would stand still for 15 s (`journal/a-newcomers-first-term.md`).
+#[test]
+fn newcomers_vote_in_the_first_term_of_their_era() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let mut plan = two_of_four_replaced(seed, 5000, Vec::new());
+        plan.traffic.lasts = 330_000;
+        let summary = run(&plan).unwrap();
+        assert!(summary.resizings == 1 && summary.longest_standstill_ms < 12_000, "{summary:?}");
+    });
+}
+
+/// The story of seed 45000023. Newcomers that have restarted cannot know that they have never voted.
+#[test]
+#[should_panic(expected = "the hold at the era's end made verdicts late")]
+fn known_issue_k12_blocks_keep_their_minute_if_the_power_goes_as_an_election_ends() {
+    let moment = Moment::Send(Fuse::Vote(VoteKind::Finalize));
+    let cut = Crash { moment, aftermath: Aftermath::PowerCut, down_for: FOR_GOOD };
+    for seed in 0..4 {
+        let plan = two_of_four_replaced(seed, 70_000, vec![(0, Fault::CrashesAsEraEnds(cut))]);
+        deadlines::assert_not_late(&plan, "the hold at the era's end");
+    }
 }
 
 /// Seed 15000037. One of four is dead, and one loses its record as a newcomer takes a third's seat.
