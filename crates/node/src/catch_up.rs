@@ -31,7 +31,7 @@ use lattice_protocol::{
     Checkpoint, Digest, Header, Seats, Signers, ValidatorId, Verdict,
     merkle::{Frontier, Subtree},
 };
-use lattice_store::{Lack, Page, ProvedLeaf};
+use lattice_store::{CANDIDATE, Lack, Page, ProvedLeaf};
 use tokio::time::Instant;
 
 /// A batch that the node needs, as [`crate::chain::Lineage::Broken`] gives it.
@@ -116,6 +116,8 @@ pub struct CatchUp {
     /// way, or on a slow link a newer one would always take its place and none be reached.
     goal: Option<CertifiedBallot>,
     batches: Option<Item>,
+    /// It casts no vote, and gets every batch by fetching. So on long paths it always lacks one.
+    is_candidate: bool,
     /// Those that lack behind these.
     ancestors: Ancestors,
     anchor: Option<Anchor>,
@@ -139,6 +141,7 @@ impl CatchUp {
             <_>::default();
         let downloads = Downloads::new(me, seats, seed, now);
         Self {
+            is_candidate: me == CANDIDATE,
             downloads,
             goal,
             batches,
@@ -329,7 +332,8 @@ impl CatchUp {
     pub fn plan_history(&mut self, hole: Option<Lack>, now: Instant) {
         self.history.aim_at(hole);
         // What the node needs in order to vote has the link to itself.
-        if self.anchor.is_none() && self.batches.is_none() {
+        let yields = self.batches.is_some() && !self.is_candidate;
+        if self.anchor.is_none() && !yields {
             self.history.plan(&mut self.downloads, now);
         }
     }

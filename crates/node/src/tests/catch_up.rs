@@ -6,8 +6,8 @@ use crate::{
 };
 use lattice_link::DATAGRAM_BYTES;
 use lattice_ordering::{Ballot, Batch, CertifiedBallot};
-use lattice_protocol::{Certificate, Digest, Header, HexBytes, Seats, Verdict};
-use lattice_store::{Archive, Lack, MemoryDisk};
+use lattice_protocol::{Certificate, Digest, Header, HexBytes, Seats, ValidatorId, Verdict};
+use lattice_store::{Archive, CANDIDATE, Lack, MemoryDisk};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -50,6 +50,10 @@ fn headers_are_taken_only_if_they_continue_the_chain() {
 
 /// A node that holds 40 batches, but for those of the `lost` heights, and has planned to get the rest.
 fn lacking(lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
+    lacking_as(0, lost, now)
+}
+
+fn lacking_as(me: ValidatorId, lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
     let (mut ahead, mut behind) = (empty_chain(), empty_chain());
     let batches = (0..40).map(|_| grow(&mut ahead));
     let is_held = |batch: &Batch| !lost.contains(&batch.header.height);
@@ -57,7 +61,7 @@ fn lacking(lost: std::ops::Range<u64>, now: Instant) -> (CatchUp, Chain) {
     let Lineage::Broken { missing, anchor } = behind.lineage(ahead.settled().digest) else {
         panic!("nothing lacks");
     };
-    let mut laggard = CatchUp::new(0, &Seats::full(4), [0; 32], now);
+    let mut laggard = CatchUp::new(me, &Seats::full(4), [0; 32], now);
     let certificate = Certificate { signers: <_>::default(), signature: <_>::default() };
     let ballot = Ballot::notarize(&ahead.settled().header, 0);
     laggard.set_goal(Some(CertifiedBallot { ballot, certificate }));
@@ -73,6 +77,18 @@ fn only_the_batches_that_lack_are_fetched_and_old_verdicts_wait_for_them() {
     laggard.plan_history(Some(hole), now);
     let items = Vec::from_iter(laggard.requests(None, now).into_iter().map(|(_, it)| it.item));
     assert!(matches!(items[..], [Item::Batches { above: 29, .. }]), "{items:?}");
+}
+
+/// In fault seed 45810036 one did not ask for them in 70 s.
+#[test]
+fn an_elected_newcomer_fetches_old_verdicts_while_it_follows_the_log() {
+    let now = Instant::now();
+    let (mut newcomer, _) = lacking_as(CANDIDATE, 30..32, now);
+    let hole = Lack { sequences: 0..9, tree_size: 9, root: Digest::default() };
+    newcomer.plan_history(Some(hole), now);
+    let items = Vec::from_iter(newcomer.requests(None, now).into_iter().map(|(_, it)| it.item));
+    assert!(items.iter().any(|it| matches!(it, Item::Batches { .. })), "{items:?}");
+    assert!(items.iter().any(|it| matches!(it, Item::Verdicts { .. })), "{items:?}");
 }
 
 #[test]
