@@ -224,9 +224,10 @@ impl<'a> World<'a> {
             let is_held = self.is_newest_held(VoteKind::Notarize);
             let mut outcome =
                 if is_held { self.help_if_too_few_are_intact()? } else { Outcome::Waited };
-            let mut has_recovered = self.await_recovery(is_held)?;
+            let can_go_on = outcome != Outcome::WaitsForEver;
+            let mut has_recovered = self.await_recovery(is_held && can_go_on)?;
             // Nodes may wait for a batch that was never final. Giving that up costs no verdict.
-            if !has_recovered && self.is_newest_held(VoteKind::Finalize) {
+            if !has_recovered && can_go_on && self.is_newest_held(VoteKind::Finalize) {
                 self.give_up(&self.kept_up.clone())?;
                 (outcome, has_recovered) = (Outcome::Continued, self.await_recovery(true)?);
             }

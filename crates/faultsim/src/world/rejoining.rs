@@ -42,7 +42,9 @@ impl World<'_> {
         if whole.len() <= spare_in(&self.set) {
             // Those who wait for their seats need the new file too.
             self.give_up(&self.kept_up.clone())?;
-            return Ok(Outcome::Continued);
+            // If nothing was ever final, the command tells them to make a new network.
+            let is_void = self.given_up.is_empty() && self.history.height() == 0;
+            return Ok(if is_void { Outcome::WaitsForEver } else { Outcome::Continued });
         }
         for index in whole {
             if !self.is_ready(index) && self.machines[index].serving().is_some() {
