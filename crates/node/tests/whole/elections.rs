@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, Machine, first_address, handovers, pass};
 use lattice_node::{FoundSeat, Handle, find_seat};
 use lattice_protocol::*;
+use lattice_store::{DataFile, Disk};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
 
@@ -221,4 +222,26 @@ async fn known_issue_k68_newcomers_that_reach_one_validator_get_their_seats() {
     network.cluster.unreached = (1..4).map(first_address).collect();
     network.elect(0..4).await;
     network.until(Electorate::has_seated_one).await;
+}
+
+/// To a newcomer, a verdict that all have lost looks like one whose last holder is down.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the election waits for the lost verdict")]
+async fn known_issue_k27_newcomers_get_their_seats_though_a_verdict_is_lost_everywhere() {
+    let elects = async |seats| {
+        let mut network = Electorate::of(4).await;
+        (0..4).for_each(|node| network.cluster.kill(node));
+        for Machine { disk, .. } in &network.cluster.machines {
+            disk.write_at(DataFile::Verdicts, 0, &[0; 200]).unwrap();
+        }
+        (0..4).for_each(|node| network.cluster.start(node, None));
+        pass(50).await;
+        assert!((0..4).all(|node| network.cluster.node(node).archive().get(0).is_err()));
+        network.elect(seats).await;
+        let end = network.cluster.height(3) + 6 * SNAPSHOT_HEIGHTS;
+        network.until(|it| it.has_seated_one() || it.cluster.height(3) > end).await;
+        network.has_seated_one()
+    };
+    assert!(elects(0..1).await, "those who stay are a quorum, and need no newcomer");
+    assert!(elects(0..2).await, "the election waits for the lost verdict");
 }
