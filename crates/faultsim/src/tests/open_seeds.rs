@@ -76,10 +76,10 @@ fn a_leader_that_is_shown_such_an_answer_resigns() {
     });
 }
 
-/// Any change to the node moves a single run, so this gives the seed's faults a dozen timings. The example
+/// Any change to the node moves a single run, so this gives the seed's faults three dozen timings. The example
 /// `seeds` looks for late ones with `--faults-of`.
 fn assert_never_late(drawn: u64, first_timing: u64, cause: &str) {
-    for seed in first_timing..first_timing + 12 {
+    for seed in first_timing..first_timing + 36 {
         assert_not_late(&Plan::new(drawn).timed_by(seed), cause);
     }
 }
