@@ -24,12 +24,21 @@ const LONGEST_GAP: Duration = Duration::from_micros(10);
 thread_local! {
     /// What this lane's probes have been said to take, where steps go by the clock.
     static PROBED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The CPU time at which this lane's latest call was due to end.
+    static DUE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Without the gap that the next call will pay for. If that showed, the next call would seem quicker
+/// than its price, and the filter of noise would take it for the machine's speed (`journal/a-test-machine-that-read-short.md`).
+fn paid_cpu_time() -> Duration {
+    let (now, due) = (thread_cpu_time(), DUE.get());
+    if now.abs_diff(due) < LONGEST_GAP { due } else { now }
 }
 
 /// The clock that a test machine is timed by. No share scales a probe down, so burning one would cost
 /// several times as much as a short block does.
 pub(super) fn cpu_time_with_probes() -> Duration {
-    thread_cpu_time() + PROBED.get()
+    paid_cpu_time() + PROBED.get()
 }
 
 fn is_counted(share: CpuShare, host_noise: bool) -> bool {
@@ -64,17 +73,11 @@ impl Sizing {
 pub(super) struct Ballast<L: Load> {
     run: L::Run,
     is_counted: bool,
-    /// The CPU time at which the latest call was due to end.
-    end: Duration,
 }
 
 impl<L: Load> Ballast<L> {
     pub fn new(share: CpuShare, host_noise: bool) -> Self {
-        Self {
-            run: L::Run::default(),
-            is_counted: is_counted(share, host_noise),
-            end: Duration::ZERO,
-        }
+        Self { run: L::Run::default(), is_counted: is_counted(share, host_noise) }
     }
 
     /// Does `work`, which returns its steps, and goes on until they have cost `times` as much.
@@ -83,7 +86,7 @@ impl<L: Load> Ballast<L> {
         times: f64,
         work: impl FnOnce() -> Result<u64, LocalError>,
     ) -> Result<(), LocalError> {
-        let start = (!self.is_counted).then(|| self.start());
+        let start = (!self.is_counted).then(paid_cpu_time);
         let steps = work()? as f64;
         match start {
             None => L::take_steps(&mut self.run, (steps * (times - 1.0)) as u64),
@@ -97,20 +100,15 @@ impl<L: Load> Ballast<L> {
     /// One call of a probe.
     pub fn probe(&mut self, slowness: f64) {
         // The next call must not pay for this one's gap.
-        self.end = Duration::ZERO;
+        DUE.set(Duration::ZERO);
         match self.is_counted {
             true => L::take_steps(&mut self.run, (L::PROBE_STEPS as f64 * slowness) as u64),
             false => PROBED.set(PROBED.get() + PROBE.mul_f64(slowness) / CHUNKS as u32),
         }
     }
 
-    fn start(&self) -> Duration {
-        let now = thread_cpu_time();
-        if now.abs_diff(self.end) < LONGEST_GAP { self.end } else { now }
-    }
-
     fn burn_until(&mut self, end: Duration) {
-        self.end = end;
+        DUE.set(end);
         while let Some(left) = end.checked_sub(thread_cpu_time()) {
             L::take_steps(&mut self.run, timed_steps::<L>(FINEST.max(left / DEAREST)));
         }
