@@ -21,7 +21,7 @@ use lattice_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 use tokio::time::Instant;
@@ -211,16 +211,23 @@ impl Chain {
         self.noted_drift.filter(|(noted, _)| noted == digest).map(|(_, drift)| drift)
     }
 
-    /// Forgets batches from before `view`, which a snapshot is about to replace.
-    pub fn forget_before(&mut self, view: u64) {
-        self.held.retain(|_, (batch, _)| batch.header.view >= view);
-    }
-
     /// Forgets the batches that do not lead back to the settled one.
     pub fn forget_unrooted(&mut self) {
-        let is_unrooted = |digest: &Digest| !matches!(self.lineage(*digest), Lineage::Whole(_));
-        let unrooted: Vec<_> = self.held.keys().copied().filter(is_unrooted).collect();
-        unrooted.iter().for_each(|digest| _ = self.held.remove(digest));
+        self.forget_unrooted_before(u64::MAX);
+    }
+
+    /// For a snapshot of this `view`. The rooted stay until it is installed: it may prove a rival's, and
+    /// the log cannot go on if all have dropped a notarized batch (`journal/a-stray-node-stopped-a-quorum.md`).
+    pub fn forget_unrooted_before(&mut self, view: u64) {
+        let mut held = Vec::from_iter(self.held.iter().map(|(at, (batch, _))| (at, &batch.header)));
+        held.sort_by_key(|(_, header)| header.height);
+        let mut rooted = BTreeSet::from([self.settled.digest]);
+        for (digest, header) in held {
+            if rooted.contains(&header.parent) && !is_retired(header) {
+                rooted.insert(*digest);
+            }
+        }
+        self.held.retain(|digest, (batch, _)| batch.header.view >= view || rooted.contains(digest));
     }
 
     /// Every settled batch from this one on is held, unless it is the genesis.

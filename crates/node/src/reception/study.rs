@@ -124,7 +124,7 @@ impl Study {
         self.catch_up.plan(gap, &self.chain, self.archive.len(), now);
         self.catch_up.drop_stale_goal(self.finalization.as_ref().map_or(0, |it| it.ballot.view));
         if let Some(anchor) = self.catch_up.anchor() {
-            self.chain.forget_before(anchor.header.view);
+            self.chain.forget_unrooted_before(anchor.header.view);
         }
         if let Some(bytes) = self.catch_up.take_early_snapshot() {
             self.install(bytes, now)?;

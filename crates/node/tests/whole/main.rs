@@ -8,6 +8,7 @@ mod door;
 mod elections;
 mod eras;
 mod floods;
+mod forks;
 mod leavers;
 mod lost_verdicts;
 mod marks;
