@@ -65,6 +65,8 @@ struct Choices {
     #[arg(long, hide = true)]
     previous: Option<PathBuf>,
     /// Take the data folder for this validator's, although nothing in it shows that
+    // It saves a folder of 0.4.0 or earlier that has lost both journals. It is off by default, since the
+    // folder may be another validator's (`journal/folder-labels.md`).
     #[arg(long)]
     adopt: bool,
     /// Run a chain's executor without confinement, so that a hole in it gives a block the keys
