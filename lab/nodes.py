@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -27,6 +28,19 @@ Answer = TypeVar("Answer")
 
 class BrokenError(Exception):
     """The network did not keep a promise."""
+
+
+def passes(name: str, play: Callable[[Path], None]) -> bool:
+    """Plays a story in a new folder, which is kept if it fails, and prints how it ended."""
+    folder, started = Path(tempfile.mkdtemp(prefix=f"lattice-{name}-")), time.monotonic()
+    try:
+        play(folder)
+    except BrokenError as error:
+        print(f"{name} FAILED: {error}\n  its logs are in {folder}", flush=True)
+        return False
+    shutil.rmtree(folder)
+    print(f"{name} passed in {time.monotonic() - started:.0f} s", flush=True)
+    return True
 
 
 def eventually(what: str, attempt: Callable[[], Answer | None]) -> Answer:

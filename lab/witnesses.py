@@ -8,16 +8,16 @@ import shutil
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from checker import formats
 from checker.formats import Json
-from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, Nodes, eventually
+from lab.nodes import FIRST_PORT, PATIENCE_S, BrokenError, Nodes, eventually, passes
 
 RESTORED, WITNESS = range(3), 3
 ALL = range(4)
@@ -192,17 +192,9 @@ STORIES: dict[str, Callable[[Network], None]] = {
 }
 
 
-def passes(new: str, old: str, name: str) -> bool:
-    folder, started = Path(tempfile.mkdtemp(prefix=f"witnesses-{name}-")), time.monotonic()
-    try:
-        with closing(Network(new, old, folder)) as network:
-            STORIES[name](network)
-    except BrokenError as error:
-        print(f"{name} FAILED: {error}\n  its logs are in {folder}", flush=True)
-        return False
-    shutil.rmtree(folder)
-    print(f"{name} passed in {time.monotonic() - started:.0f} s", flush=True)
-    return True
+def play(new: str, old: str, name: str, folder: Path) -> None:
+    with closing(Network(new, old, folder)) as network:
+        STORIES[name](network)
 
 
 def main() -> int:
@@ -215,7 +207,8 @@ def main() -> int:
         parser.error(f"no such story: {', '.join(unknown)}")
     new, old = str(arguments.new.resolve()), str(arguments.old.resolve())
     with ThreadPoolExecutor(len(STORIES)) as pool:
-        results = list(pool.map(lambda it: passes(new, old, it), arguments.stories or STORIES))
+        names = arguments.stories or STORIES
+        results = list(pool.map(lambda it: passes(it, partial(play, new, old, it)), names))
     return int(not all(results))
 
 

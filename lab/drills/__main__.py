@@ -4,17 +4,16 @@ import argparse
 import os
 import shutil
 import sys
-import tempfile
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from lab.drills import disks, lines
 from lab.drills.network import NamedNetwork, Network
-from lab.nodes import BrokenError
+from lab.nodes import passes
 
 
 @dataclass(frozen=True)
@@ -38,18 +37,9 @@ DRILLS = {
 }
 
 
-def passes(lattice: str, name: str) -> bool:
-    drill, started = DRILLS[name], time.monotonic()
-    folder = Path(tempfile.mkdtemp(prefix=f"drill-{name}-"))
-    try:
-        with closing(drill.network(lattice, folder, drill.validators)) as network:
-            drill.play(network)
-    except BrokenError as error:
-        print(f"{name} FAILED: {error}\n  its logs are in {folder}", flush=True)
-        return False
-    shutil.rmtree(folder)
-    print(f"{name} passed in {time.monotonic() - started:.0f} s", flush=True)
-    return True
+def play(lattice: str, drill: Drill, folder: Path) -> None:
+    with closing(drill.network(lattice, folder, drill.validators)) as network:
+        drill.play(network)
 
 
 def main() -> int:
@@ -67,7 +57,7 @@ def main() -> int:
         parser.error(f"no such drill: {', '.join(unknown)}")
     lattice, names = os.path.abspath(lattice), arguments.drills or DRILLS
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = list(pool.map(lambda name: passes(lattice, name), names))
+        results = list(pool.map(lambda it: passes(it, partial(play, lattice, DRILLS[it])), names))
     return int(not all(results))
 
 

@@ -94,9 +94,8 @@ async fn a_witness_that_starts_late_stops_a_restored_quorum_and_its_folder_conti
     }
 }
 
-/// Three begin again and make a rival history, all of whose views are below the anchor's.
-#[tokio::test]
-async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_history() {
+/// Three begin again and make a rival history, all of whose views are below those of the fourth. It is down.
+async fn forked() -> Homes {
     let mut homes = Homes::started();
     homes.decide(1).await;
     homes.until(3, async |api| Some(api.status().await.ok()?.height >= 160)).await;
@@ -105,6 +104,12 @@ async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_h
     (0..3).for_each(|node| homes.init(node));
     (0..3).for_each(|node| homes.start(node));
     homes.decide(900).await;
+    homes
+}
+
+#[tokio::test]
+async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_history() {
+    let mut homes = forked().await;
     (0..3).for_each(|node| homes.kill(node));
 
     homes.folder.run("genesis --continue genesis.json --data 3/data --accept-loss --out next", 0);
@@ -129,14 +134,8 @@ async fn a_folder_that_forked_before_the_anchor_takes_no_part_in_the_continued_h
 
 #[tokio::test]
 async fn a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs() {
-    let mut homes = Homes::started();
-    homes.decide(1).await;
-    homes.until(3, async |api| Some(api.status().await.ok()?.height >= 160)).await;
-    (0..4).for_each(|node| homes.kill(node));
-    homes.shell("cp -r 3/data unaware; for n in 0 1 2; do rm -r $n/data $n/*.signed*; done");
-    (0..3).for_each(|node| homes.init(node));
-    (0..3).for_each(|node| homes.start(node));
-    homes.decide(900).await;
+    let mut homes = forked().await;
+    homes.shell("cp -r 3/data unaware");
     let rival = homes.client(0).verdict(0, 900).await.unwrap().unwrap();
     homes.folder.write("rival.json", serde_json::to_string(&rival).unwrap());
     homes.start(3);

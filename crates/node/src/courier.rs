@@ -41,9 +41,21 @@ use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post, SEAL_VERSION};
 use locks::Locks;
 use queue::Queue;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use std::{collections::BTreeMap, net::SocketAddr, sync::OnceLock};
+use std::{collections::BTreeMap, future::poll_fn, io, net::SocketAddr, sync::OnceLock};
 use successors::Successors;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
+
+/// The next that arrive, with their sources, or none at the `end`. It is for a node that has no link yet.
+pub async fn datagrams_by(
+    end: Instant,
+    socket: &mut (impl Socket + ?Sized),
+) -> io::Result<Vec<(Vec<u8>, SocketAddr)>> {
+    let mut datagrams = Vec::new();
+    let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
+    let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
+    timeout_at(end, read).await.unwrap_or(Ok(()))?;
+    Ok(datagrams)
+}
 
 pub struct Courier {
     /// `None` until a handover names the node's key.

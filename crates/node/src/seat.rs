@@ -2,7 +2,7 @@
 
 use crate::{
     Node, NodeError, Outdated,
-    courier::{Courier, Testimony},
+    courier::{Courier, Testimony, datagrams_by},
     histories::certificates_in,
     reception::{Candidate, Newcomer},
     record::Record,
@@ -15,8 +15,8 @@ use lattice_store::{
     CANDIDATE, Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError,
     StoredSuccession,
 };
-use std::{future::poll_fn, sync::Arc};
-use tokio::time::{Instant, timeout_at};
+use std::sync::Arc;
+use tokio::time::Instant;
 
 /// Where a node looks for its seat's keys when they have been rotated.
 pub trait Keyring: Send {
@@ -157,11 +157,7 @@ pub async fn find_seat_beside_clients(
         }
         let due = if outdated.is_none() { candidate.advance(&courier, now, socket)? } else { None };
         let due = due.map_or(next_call, |it| it.min(next_call));
-        let mut datagrams = Vec::new();
-        let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
-        let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
-        timeout_at(due, read).await.unwrap_or(Ok(()))?;
-        for (datagram, source) in &datagrams {
+        for (datagram, source) in &datagrams_by(due, socket).await? {
             courier.receive((datagram, *source), Instant::now(), socket);
             newcomer.receive(datagram, &mut courier, Instant::now(), socket);
             candidate.receive(datagram, &courier, Instant::now(), socket)?;

@@ -4,15 +4,15 @@
 //! answer echoes a token that only its seat was given, so no one can answer for others.
 
 use super::{
-    Courier, Sender,
+    Courier, Sender, datagrams_by,
     letter::{Call, Content, Letter},
 };
 use crate::{NodeError, peer::Peer, timers::SECOND};
 use lattice_link::Socket;
 use lattice_protocol::ValidatorId;
 use lattice_store::{NO_SEAT, StoredSuccession};
-use std::{collections::BTreeSet, future::poll_fn, net::SocketAddr};
-use tokio::time::{Instant, timeout_at};
+use std::{collections::BTreeSet, net::SocketAddr};
+use tokio::time::Instant;
 
 const ROUNDS: usize = 3;
 
@@ -33,11 +33,7 @@ pub async fn is_latest_era(
         }
         let end = Instant::now() + SECOND;
         while Instant::now() < end {
-            let mut datagrams = Vec::new();
-            let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
-            let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
-            timeout_at(end, read).await.unwrap_or(Ok(()))?;
-            for (datagram, source) in &datagrams {
+            for (datagram, source) in &datagrams_by(end, socket).await? {
                 // A peer that is ahead is asked for its handovers.
                 courier.receive((datagram, *source), Instant::now(), socket);
                 agreeing.extend(courier.seat_that_answers_in(committee.era(), datagram));

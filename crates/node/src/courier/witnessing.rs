@@ -1,16 +1,15 @@
 //! A follower's letters to the validators, where its upstream cannot pass its proof on (`docs/recovery.md`,
 //! rule T6).
 
-use super::{Courier, Testimony, testimony::finalization_in};
+use super::{Courier, Testimony, datagrams_by, testimony::finalization_in};
 use crate::timers::{SECOND, TICK};
 use lattice_link::{Socket, UdpSocket};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use std::{
-    future::poll_fn,
     io,
     net::{Ipv4Addr, Ipv6Addr},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 /// A hold then has time for several rounds among the most validators.
 const CALLS_IN_A_TICK: usize = 32;
@@ -44,11 +43,7 @@ async fn answer_until(
     socket: &mut impl Socket,
 ) -> io::Result<()> {
     while Instant::now() < end {
-        let mut datagrams = Vec::new();
-        let mut keep = |datagram: &[u8], source| datagrams.push((datagram.to_vec(), source));
-        let read = poll_fn(|context| socket.poll_receive(context, &mut keep));
-        timeout_at(end, read).await.unwrap_or(Ok(()))?;
-        for (datagram, source) in &datagrams {
+        for (datagram, source) in &datagrams_by(end, socket).await? {
             courier.receive((datagram, *source), Instant::now(), socket);
         }
     }

@@ -170,9 +170,8 @@ async fn a_new_file_under_which_no_quorum_has_voted_stops_no_one_who_is_intact()
     assert!(do_they_go_on_before_it_has_begun(cluster, 0).await);
 }
 
-/// They had seemed lost, and the new history runs on other machines with their keys.
-#[tokio::test(start_paused = true)]
-async fn so_does_a_witness_whose_log_goes_on() {
+/// With the first committee, and all machines as they were under it.
+async fn continued() -> (Cluster, Arc<Committee>, Vec<(MemoryDisk, MemorySigningDisk)>) {
     let mut cluster = Cluster::started(1);
     cluster.produce(1).await;
     let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
@@ -180,6 +179,13 @@ async fn so_does_a_witness_whose_log_goes_on() {
     let folder = cluster.machines[WITNESS].disk.clone();
     continue_from(&mut cluster, WITNESS, anchor_in(&first, folder, [0; 32]).unwrap().unwrap());
     pass(45).await;
+    (cluster, first, snapshots)
+}
+
+/// They had seemed lost, and the new history runs on other machines with their keys.
+#[tokio::test(start_paused = true)]
+async fn so_does_a_witness_whose_log_goes_on() {
+    let (mut cluster, first, snapshots) = continued().await;
     cluster.kill(0);
     cluster.committee = first;
     let (disk, signing) = snapshots.into_iter().next().unwrap();
@@ -193,13 +199,7 @@ async fn so_does_a_witness_whose_log_goes_on() {
 /// The only witness is a client of a new operator's node, which has the old file too.
 #[tokio::test(start_paused = true)]
 async fn a_node_without_a_seat_passes_a_client_s_proof_on() {
-    let mut cluster = Cluster::started(1);
-    cluster.produce(1).await;
-    let (first, snapshots) = (cluster.committee.clone(), snapshots_of(&cluster));
-    (0..4).for_each(|node| cluster.kill(node));
-    let folder = cluster.machines[WITNESS].disk.clone();
-    continue_from(&mut cluster, WITNESS, anchor_in(&first, folder, [0; 32]).unwrap().unwrap());
-    pass(45).await;
+    let (mut cluster, first, snapshots) = continued().await;
     let newest = cluster.node(0).settled().finality.clone();
     let continued = Continuation::after(0, &cluster.node(0).succession(), newest);
     (0..4).for_each(|node| cluster.kill(node));
