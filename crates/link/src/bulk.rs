@@ -37,6 +37,14 @@ pub(crate) const fn spares_for(count: u16) -> u16 {
     if count == 1 { 0 } else { 2 + count / 32 }
 }
 
+/// Makes the 9 MB of tables that every Reed-Solomon code of this process shares. Otherwise all validators
+/// would stop for that at once, at the first long proposal (`journal/what-a-first-use-costs.md`).
+pub fn prepare_codes() {
+    let spares = reed_solomon_simd::encode(1, 1, [[0; 2]]).expect("one fragment of an even length");
+    reed_solomon_simd::decode(1, 1, None::<(usize, [u8; 2])>, [(0, &spares[0])])
+        .expect("one spare restores one fragment");
+}
+
 /// A message that is ready to be sent. Any thread can make it.
 #[derive(Clone)]
 pub struct Bulk {

@@ -35,7 +35,7 @@ mod train;
 mod uplink;
 mod whereabouts;
 
-pub use bulk::{Arrival, Bulk, MAX_BULK_BYTES, Slip, Slips};
+pub use bulk::{Arrival, Bulk, MAX_BULK_BYTES, Slip, Slips, prepare_codes};
 pub use descriptors::raise_descriptors;
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};
 pub use limiter::{Limit, Limiter};

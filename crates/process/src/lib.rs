@@ -79,7 +79,10 @@ impl Process {
             }
             if let Some(porter) = node.take_porter() {
                 let runtime = Builder::new_current_thread().enable_time().build()?;
-                thread::Builder::new().name("carrier".into()).spawn(move || runtime.block_on(porter.run()))?;
+                thread::Builder::new().name("carrier".into()).spawn(move || {
+                    lattice_link::prepare_codes();
+                    runtime.block_on(porter.run())
+                })?;
             }
             let (validator, network) = (handle.validator(), *handle.committee().id());
             self.on_start.map_or(Ok(()), |start| start(handle.clone()))?;
