@@ -37,6 +37,9 @@ struct Setting {
     /// What is wrong with as many validators as the network can bear.
     #[arg(long)]
     fault: Option<Fault>,
+    /// The least time between two proposals, in milliseconds.
+    #[arg(long, default_value_t = 350)]
+    pace: u64,
     /// How many proposals to measure.
     #[arg(long, default_value_t = 12)]
     views: usize,

@@ -4,6 +4,9 @@ use lattice_protocol::ValidatorId;
 use std::{fmt, time::Duration};
 use tokio::time::Instant;
 
+/// More than a hop from the farthest continent.
+const LATE: Duration = Duration::from_millis(150);
+
 /// One node's part in a view. Bytes include the headers of IP and UDP.
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
@@ -20,6 +23,8 @@ pub struct View {
     pub number: u64,
     pub leader: ValidatorId,
     pub proposed: Instant,
+    /// By then, so long had passed since its parent was notarized and the pace allowed it.
+    pub overdue: Duration,
     pub notarized_after: Option<Duration>,
     /// For each validator that had the proposal within its view, in order.
     pub whole_after: Vec<Duration>,
@@ -46,6 +51,10 @@ pub struct Report(pub Vec<View>);
 impl Report {
     pub fn failed(&self) -> usize {
         self.0.iter().filter(|view| view.notarized_after.is_none()).count()
+    }
+
+    pub fn late(&self) -> usize {
+        self.0.iter().filter(|view| view.overdue > LATE).count()
     }
 
     pub fn times(&self) -> impl Iterator<Item = Duration> {
@@ -75,7 +84,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "half have it in {} ms, 99% in {}; notarized in {} ms, at most {}; {} of {} failed; leader {} kB out, {} in; \
+            "half have it in {} ms, 99% in {}; notarized in {} ms, at most {}; {} of {} failed, {} began late; leader {} kB out, {} in; \
              busiest relay {} kB of messages; a node {} kB in, {} datagrams, {} messages",
             self.spread(50).as_millis(),
             self.spread(99).as_millis(),
@@ -83,6 +92,7 @@ impl fmt::Display for Report {
             self.times().max().unwrap_or_default().as_millis(),
             self.failed(),
             self.0.len(),
+            self.late(),
             self.usual(|view| view.of_leader().bytes_out) / 1000,
             self.usual(|view| view.of_leader().bytes_in) / 1000,
             self.usual(View::busiest_relay) / 1000,

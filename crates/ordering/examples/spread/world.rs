@@ -19,8 +19,6 @@ use rand::{
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// The least time between two proposals.
-const PACE: Duration = Duration::from_millis(350);
 /// A voter syncs, and checks a signature for every 80 bytes.
 const SYNC: Duration = Duration::from_millis(5);
 const CHECK_OF_A_KB: Duration = Duration::from_micros(125);
@@ -193,8 +191,11 @@ impl World {
     fn propose_if_due(&mut self, me: ValidatorId) {
         let (now, validators) = (self.now, self.setting.validators);
         let Node { replica, link, .. } = &mut self.nodes[usize::from(me)];
-        let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + PACE);
+        let pace = Duration::from_millis(self.setting.pace);
+        let is_rested = self.views.last().is_none_or(|last| now >= last.proposed + pace);
         let Some(view) = replica.view_to_propose(now).filter(|_| is_rested) else { return };
+        let due = |last: &View| Some(last.proposed + last.notarized_after?.max(pace));
+        let overdue = self.views.last().and_then(due).map_or(Duration::ZERO, |due| now - due);
         let body = Bytes::from(vec![view as u8; self.setting.batch * 1000]);
         let parent = replica.notarization().map(|it| it.ballot.header).unwrap_or_default();
         let header = Header { view, parent, body: Digest::of(&[&body]), ..Header::default() };
@@ -206,6 +207,7 @@ impl World {
             number,
             leader: me,
             proposed: now,
+            overdue,
             notarized_after,
             whole_after: Vec::new(),
             costs,
