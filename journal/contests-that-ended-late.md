@@ -1,6 +1,6 @@
 # Contests for leading that ended late
 
-Date: 2027-01-10 · Kind: decision · Crate: ordering · Status: stands
+Date: 2027-01-10 · Kind: decision · Crate: ordering · Status: undone
 
 ## The problem
 
@@ -15,7 +15,7 @@ The simulator has no tickets, and so never showed this.
 
 ## Options
 
-The first two columns are from a small model of the four continents, which gave 4% late terms where the run had 10%. The last is of real replicas and links in virtual time, on three seeds:
+The first two columns are from a small model of the four continents, which gave 4% late terms where the run had 10%. The last is of real replicas and links in virtual time, on three seeds, and without the patch's limit to brisk networks:
 
 ```sh
 cargo run --release -p lattice-ordering --example spread -- --validators 60 --batch 100 --continents --loss 0.001 --pace 200 --views 300 --seed 1
@@ -29,17 +29,28 @@ cargo run --release -p lattice-ordering --example spread -- --validators 60 --ba
 | **On a tick after the proposal that will end the term before that** | 0.7% | 17% | 0, 0, 0 |
 | At that proposal itself | 0.2% | 6% | 0, 0, 0, without the alarm |
 
-We chose the fourth. It begins a contest about 175 ms sooner, and needs no alarm. The fifth gained nothing that we could measure.
+We built the fourth, and `contests-that-ended-late.patch` has it with its test. It begins a contest about 175 ms sooner, and needs no alarm. The fifth gained nothing that we could measure.
 A shorter contest was not tried, since a better ticket that comes after a proposal splits the votes, and that costs the whole term.
 
 **It has a price.** For those 175 ms of each term, three leaders are known in place of two. If a quarter of the validators fail at once, that adds 0.08 dead leaders to about 0.5, by arithmetic.
-So it is done only while a node allows a view less than a second beyond the usual. On slow links or disks, and after several failed terms, a term outlasts the contest anyway. A ticket depends on its term alone, so liars get no further try.
+So the patch does it only while a node allows a view less than a second beyond the usual. On slow links or disks, and after several failed terms, a term outlasts the contest anyway. A ticket depends on its term alone, so liars get no further try.
 
-## What it gains
+## Why it was left out
 
 Taking those gaps out of the run's own timeline moves its median from 1.95 to 1.88 s, its 90th percentile from 2.57 to 2.45, and its p99 from 3.18 to 3.05. So it cannot reach the goal.
 
-RESULT
+We then ran three builds among 1,023 real validators, once each, on the same hosts and that seed. The hosts were noisier than before. The second has another change to the planner, and the third that change and four reserves.
+
+| `world-storm` | With the patch | Without | Without, and with reserves |
+|---|---|---|---|
+| Terms over 150 ms late | 4 of 81 | 8 of 74 | 5 of 87 |
+| The same after the run's first 4 s | 2 | 7 | 4 |
+| The undisputed median and p99, s | 2.0, 3.6 | 2.2, 3.5 | 2.0, 3.6 |
+| The disputed p99, s | 4.2 | 4.7 | 4.5 |
+
+In the first minute of `world-outage`, 6 of 72 terms were late with it and 6 of 70 without, and the longest delays were 534 and 290 ms. Most of those followed long terms, and their leaders' loops lacked cores, so an earlier contest could not help.
+
+**Late terms may have halved in the storm, but so few do not show it, and no wait moved.** Since it has a price, it is not in the product. Try it again on hosts that keep their cores, where late terms would be a larger part of the tail.
 
 ## What is left of the tail
 
@@ -48,7 +59,7 @@ Blocks that met no late term, and came after the run's first 11 s, still had a p
 **Stragglers make that.** On 14 of the 120 hosts the hypervisor took 20 to 60% of the cores' time, and the validators of the worst four saw some batches 1 to 2 s late. A block needs every one of about 40 seats, so most have a seat on such a host.
 Where over a quarter was taken, answers came 1.2 s after the logging at the 90th percentile, against 0.47 s elsewhere. A stand-in is asked only once the log shows a seat overdue, which was 0.7 to 1.4 s after the logging, and its answer is logged 0.75 s later still.
 
-We replayed the 172 traced blocks with [reserves](reserves-for-stragglers.md) whose answers were drawn from the block's own. That ignores their load, so it is too hopeful.
+We replayed the 172 traced blocks with [reserves](reserves-for-stragglers.md) whose answers were drawn from the block's own. That ignores their load, and proved too hopeful: the real run with four, above, gained nothing at the p99.
 
 | Reserves | From the logging to the verdict, ms: the median | p90 | p97 |
 |---|---|---|---|
@@ -61,4 +72,5 @@ Leaders in Oceania had at least 12 terms, whose heights took 450 ms and whose ve
 ## Wrong guesses
 
 - I expected failed views, since the run before had four, and a single one delays a twentieth of a minute's blocks. This run had none, and the same p99. Those four are still unexplained.
+- I expected the late terms to vanish, as they did in virtual time. A starved leader is late as well, and virtual time has none.
 - I suspected that a leader's soundings of its uplink held its proposals up. None of the late leaders had had a datagram dropped.
