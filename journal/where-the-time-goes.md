@@ -555,3 +555,21 @@ So a tenth of the validators are slow at random, in a way that their probes do n
 ## Candidates for the release
 
 **The question.** Three changes were made from those traces: a leader's ticket comes in time, blocks get reserves for stragglers, and the planner's change for the outage. The simulator has no stolen time, and one host cannot carry this load. Does each gain by itself, on the same machines and seed as a run without it?
+
+**None did, and none was kept.** These are single runs in the order shown, on 120 machines. Each program is the others' control. P1 to P7 held in all.
+
+| Scenario and seed | The change | Disputed / undisputed p99, s | Undisputed median, s | Runs a block | Median host, % busy | Bad blocks punished |
+|---|---|---|---|---|---|---|
+| `world-outage`, 9502 | The planner learns each validator's pace | 13.0 / 13.3 | 6.6 | 53.5 | 42 | **39 of 40** |
+| | [Tickets come in time](contests-that-ended-late.patch) | 12.2 / 11.4 | 7.1 | 54.1 | 40 | 40 of 40 |
+| `world-storm` for 50 s, 9501 | The planner learns each validator's pace | 4.7 / 3.5 | 2.2 | 46.8 | 41 | 20 of 20 |
+| | That, and four reserves a block | 4.5 / 3.6 | 2.0 | 48.5 | 32 | 20 of 20 |
+| | Tickets come in time | 4.2 / 3.6 | 2.0 | 45.0 | 37 | 20 of 20 |
+
+The simulator, given the traces' stolen time, had promised 47 runs and 8 s for the first. The stolen time changes from one run to the next, so single runs cannot show a gain of under about a fifth.
+In the outage the median wait jumps to 5 or 6 s in the cut's first five seconds, and then grows by about a tenth of a second each second, until 5 to 10 s after the heal. So the survivors carry about 230 of the 250 blocks a second.
+
+## The release, on machines that keep their time
+
+**The question.** The goals are for hosts that are under 60% busy, and no run has had that. What do `world-storm`, `world-outage` and `large-site-cut` take on such hosts, and does the release [survive the power cuts](power-cuts-for-0.7.0.md) without the collapse?
+The same machines lose the most time in each run. So we borrow 150, load them all for 15 s, give back the 30 that lost the most, and only then run anything.
