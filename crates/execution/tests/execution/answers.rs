@@ -261,6 +261,15 @@ fn a_run_that_refutes_no_backer_is_only_a_pass() {
 }
 
 #[test]
+fn one_that_has_reported_early_passes_if_the_log_has_lost_the_backer() {
+    let mut bench = Bench::with(&[head_start(u64::MAX)]);
+    assert!(matches!(bench.drain()[..], [Output::Report(..)]));
+    let seat = unvoted(u64::MAX);
+    assert_eq!(bench.wait(5 * SECOND, &[expected(seat)]), []);
+    assert_eq!(bench.wait(5 * SECOND, &[seat]), [Output::Pass(seat.reference, Refused)]);
+}
+
+#[test]
 fn one_that_has_reported_early_runs_on_if_it_is_asked_for_an_objection() {
     let mut bench = Bench::with(&[head_start(u64::MAX)]);
     bench.drain();
