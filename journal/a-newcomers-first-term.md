@@ -34,6 +34,9 @@ The variants ran side by side on three seeds, at a load of over 100 on 32 cores.
 With the first, the simulated log stands still for 7 to 8 s in place of 15 to 16. The second showed no gain on real processes, whose small blocks did not need the newcomers' lanes. The third changes how a witness's news is treated, for a gain in one run of eight.
 So both are only [a patch](a-newcomers-first-term.patch).
 
+**What it risks.** A tester (a model that wrote none of the code) found one case in which such a process does not know its votes: it voted in the first term, was wiped, and is greeted anew by over a third who have not seen the era end.
+It was already taken for intact then, and can now also vote twice in that view. It counts among the machines that have lost their records, which P2 bounds.
+
 ## K12 is not mended
 
 With all three, seven of the eight power cuts are still late. A newcomer that has restarted cannot know that it has never voted: the era may have ended before the power went, and its disk may have gone back. So it sits the term out, and the others wait for their timeout.
