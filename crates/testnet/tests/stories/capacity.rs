@@ -9,7 +9,7 @@ use lattice_testnet::{
     sim::{Timing, simulate},
     summary::Summary,
 };
-use std::time::Duration;
+use std::{num::NonZeroU16, time::Duration};
 
 const OVERLOAD: Duration = Duration::from_secs(80);
 
@@ -67,6 +67,40 @@ fn so_does_a_log() {
     assert_carries(&records, entries as f64 / 36.0 / 2.5, 12.0);
     let runs = Summary::of(&records).executions_per_block.unwrap();
     assert!(runs <= 45.0, "answers that waited for the log drew more runs: {runs} a block");
+}
+
+/// The longest time without a verdict, and the verdicts a second, while `network` gets `factor` times its traffic.
+fn in_a_surge(network: &str, factor: f64, timing: Timing) -> (f64, f64) {
+    let surge = format!("[[event]]\nkind = 'surge'\nat = '12s'\nuntil = '32s'\nfactor = {factor}");
+    let scenario = Scenario::parse(&format!("duration = '32s'\n{network}\n{surge}")).unwrap();
+    let blocks = simulate(Plan::new(scenario), timing).blocks;
+    let finals_s = blocks.iter().filter_map(|it| it.final_s).filter(|it| (12.0..32.0).contains(it));
+    let mut finals_s = Vec::from_iter(finals_s.chain([12.0, 32.0]));
+    finals_s.sort_by(f64::total_cmp);
+    let longest_s = finals_s.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
+    (longest_s, finals_s.len() as f64 / 20.0)
+}
+
+/// The door waits for a slow height. By then it has logged more than a term can take the answers to. A failed
+/// term stops verdicts for over 2 s (`journal/the-first-seconds-of-an-overload.md`).
+#[test]
+#[should_panic(expected = "no verdict for")]
+fn known_issue_k69_a_surge_that_the_cores_cannot_carry_stops_no_verdicts() {
+    let timing = Timing { cores: NonZeroU16::new(2), ..Timing::default() };
+    for seed in 1..=3 {
+        let network = format!(
+            "seed = {seed}
+            network = {{ validators = 50, shards = 120, slot = '4s', checkers = 30 }}
+            traffic = {{ work = '8ms', skew = 1.2, hot_shards = 10, hot_slot = '800ms' }}
+            rules.floor = '10ms'
+            hardware = {{ lanes = 8, spread = 2.0 }}
+            lines = {{}}"
+        );
+        let (_, capacity) = in_a_surge(&network, 4.0, timing);
+        let (longest_s, delivered) = in_a_surge(&network, 9.5, timing);
+        assert!(longest_s < 2.0, "seed {seed}: no verdict for {longest_s} s");
+        assert!(delivered >= 0.9 * capacity, "seed {seed}: {delivered} of {capacity} a second");
+    }
 }
 
 #[test]
