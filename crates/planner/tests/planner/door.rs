@@ -1,5 +1,7 @@
 //! W10: the order in which a leader logs waiting blocks.
 
+mod lines;
+
 use crate::{harness::*, planned::Planned};
 use lattice_ledger::{AlarmKind, OWN_PLACES, SPARE_PLACES, max_signatures};
 use lattice_planner::{BatchRoom, Pool, Span};
