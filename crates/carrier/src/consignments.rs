@@ -1,21 +1,22 @@
 //! The bytes that producers have left at this node, and when they go to their keepers.
 //!
 //! Until someone has run their block, the log names no holder. Among a thousand validators it takes minutes
-//! to find this one by asking, so the keepers must have the parts while the block is open.
+//! to find this one by asking, so the keepers must have the parts while the block is open. But a block that has
+//! waited has been to many nodes. So each offers it to a keeper of its first part, who asks one of them.
 
-use crate::{
-    Key,
-    timers::{KEEPERS_TRUSTED_FOR, PRODUCER_RETURNS_WITHIN, SPREADS_APART},
-};
-use std::collections::BTreeMap;
+use crate::{Key, timers::SPREADS_APART};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
+
+/// After so many it is spread unasked, since liars may have kept them from being taken.
+const OFFERS_TRUSTED: usize = 15;
 
 struct Consignment {
     taken: Instant,
-    spread: Option<Instant>,
-    /// Its producer has been told to send the bytes again, and may take them to another node.
-    is_turned_away: bool,
-    was_open: bool,
+    /// When it was last offered or spread.
+    sent: Option<Instant>,
+    /// Since its block was logged.
+    offers: usize,
 }
 
 #[derive(Default)]
@@ -30,50 +31,51 @@ pub enum Standing {
     Held,
 }
 
+pub enum Step {
+    /// With the number of earlier offers.
+    Offer(usize),
+    Spread,
+}
+
 impl Consignments {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn take(&mut self, key: Key, now: Instant) {
-        let (spread, was_open) = self.0.get(&key).map(|it| (it.spread, it.was_open)).unzip();
-        let (spread, was_open) = (spread.flatten(), was_open.unwrap_or(false));
-        self.0.insert(key, Consignment { taken: now, spread, is_turned_away: false, was_open });
+        let new = Consignment { taken: now, sent: None, offers: 0 };
+        self.0.entry(key).or_insert(new).taken = now;
     }
 
-    pub fn note_turned_away(&mut self, key: &Key) {
-        self.0.entry(*key).and_modify(|it| it.is_turned_away = true);
+    pub fn is_offered(&self, key: &Key) -> bool {
+        self.0.get(key).is_some_and(|it| it.offers > 0)
     }
 
     pub fn note_spread(&mut self, key: &Key, now: Instant) {
-        self.0.entry(*key).and_modify(|it| it.spread = Some(now));
+        self.0.entry(*key).and_modify(|it| it.sent = Some(now));
     }
 
-    /// Returns those that should be spread now, and forgets those that need this node no more.
+    /// Call it at each height. Returns what is due, and forgets those that need this node no more.
     pub fn review(
         &mut self,
         standing: impl Fn(&Key) -> Standing,
         is_loose: impl Fn(&Key) -> bool,
+        gap: impl Fn(&Key) -> Duration,
         now: Instant,
-    ) -> Vec<Key> {
+    ) -> Vec<(Key, Step)> {
         let mut due = Vec::new();
         self.0.retain(|key, it| match standing(key) {
             Standing::Unlogged => {
-                it.was_open = false;
-                // The folder's copy is written after the first spread.
+                it.offers = 0;
+                // The folder's copy is written a moment after they are taken.
                 now < it.taken + SPREADS_APART || is_loose(key)
             }
             Standing::Held => false,
             Standing::Awaited => {
-                // In a long backlog it has been to many nodes, and the last one will do.
-                if !it.was_open && it.is_turned_away && now >= it.taken + PRODUCER_RETURNS_WITHIN {
-                    it.spread = Some(now);
+                if it.sent.is_none_or(|at| now >= at + gap(key)) {
+                    (it.sent, it.offers) = (Some(now), it.offers + 1);
+                    let is_trusted = !it.offers.is_multiple_of(OFFERS_TRUSTED);
+                    due.push((
+                        *key,
+                        if is_trusted { Step::Offer(it.offers - 1) } else { Step::Spread },
+                    ));
                 }
-                if it.spread.is_none_or(|at| now >= at + KEEPERS_TRUSTED_FOR) {
-                    it.spread = Some(now);
-                    due.push(*key);
-                }
-                it.was_open = true;
                 true
             }
         });

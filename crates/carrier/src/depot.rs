@@ -2,7 +2,7 @@
 
 use crate::{
     Figures, Folder, Key, Log, Message, Part, Purpose, Reason,
-    consignments::{Consignments, Standing},
+    consignments::{Consignments, Standing, Step},
     outbox::{Class, Job, Outbox, Party},
     parked::Parked,
     parts::cut,
@@ -10,14 +10,15 @@ use crate::{
     search::{Asking, Evidence, Search},
     stock::{Payer, Stock},
     timers::{
-        DAMAGE_BELIEVED_FOR, IDLE_COPY_KEPT_FOR, IDLE_PARTS_KEPT_FOR, REQUEST_KEPT_FOR,
-        SPREADS_APART, SWEPT_EVERY,
+        DAMAGE_BELIEVED_FOR, IDLE_COPY_KEPT_FOR, IDLE_PARTS_KEPT_FOR, OFFERS_APART,
+        REQUEST_KEPT_FOR, SPREADS_APART, SWEPT_EVERY,
     },
 };
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 use tokio::time::Instant;
@@ -54,6 +55,8 @@ pub struct Depot {
     consignments: Consignments,
     /// Those of them that are to be spread once they have been read.
     spreading: BTreeSet<Key>,
+    /// When this node last took up another's offer of each.
+    invited: BTreeMap<Key, Instant>,
     parked: Parked,
     outbox: Outbox,
 
@@ -65,7 +68,7 @@ pub struct Depot {
 impl Depot {
     pub fn new(me: ValidatorId, lines: Lines, folder: Arc<dyn Folder>, now: Instant) -> Self {
         let (log, open, stock, reading, damaged, wanted, searches, turns) = <_>::default();
-        let (spreading, parked, outbox, errands, figures) = <_>::default();
+        let (spreading, invited, parked, outbox, errands, figures) = <_>::default();
         let mut consignments = Consignments::default();
         folder.loose().into_iter().for_each(|key| consignments.take(key, now));
         Self {
@@ -82,6 +85,7 @@ impl Depot {
             turns,
             consignments,
             spreading,
+            invited,
             parked,
             outbox,
             next_sweep: now,
@@ -110,7 +114,7 @@ impl Depot {
     pub fn set_log(&mut self, log: Option<Arc<dyn Log>>, now: Instant) {
         self.open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
         (self.log, self.logs_shown) = (log, self.logs_shown + 1);
-        self.spread_for_open_blocks(now);
+        self.offer_for_open_blocks(now);
     }
 
     /// Asks for what is due, and says when to call again. Call it after anything else.
@@ -122,7 +126,9 @@ impl Depot {
         let order = |(key, it): (&Key, &Search)| {
             (it.purpose == Some(Purpose::Client), turns.get(&key.shard).copied(), it.began, *key)
         };
-        let mut due = Vec::from_iter(searches.iter().filter(|(_, it)| now >= it.due).map(order));
+        let has_room = !asking.peers.is_line_full();
+        let is_due = |(_, it): &(_, &Search)| now >= it.due || (it.is_held_back && has_room);
+        let mut due = Vec::from_iter(searches.iter().filter(is_due).map(order));
         due.sort();
         for (.., key) in due {
             let search = searches.get_mut(&key).expect("it was just listed");
@@ -137,14 +143,17 @@ impl Depot {
         let is_idle = self.stock.room() == 0
             && self.parked.is_empty()
             && self.damaged.is_empty()
-            && self.consignments.is_empty();
+            && self.invited.is_empty();
         let sweep = (!is_idle).then_some(self.next_sweep);
-        self.searches.values().map(|search| search.due).chain(sweep).min()
+        // A search may have given up a request after those that it had held back had their turn.
+        let has_room = !self.asking.peers.is_line_full();
+        let due = |it: &Search| if it.is_held_back && has_room { now } else { it.due };
+        self.searches.values().map(due).chain(sweep).min()
     }
 
     fn sweep(&mut self, now: Instant) {
         self.next_sweep = now + SWEPT_EVERY;
-        self.spread_for_open_blocks(now);
+        self.invited.retain(|_, at| now < *at + REQUEST_KEPT_FOR);
         self.parked.expire(now);
         self.outbox.expire(now);
         self.damaged.retain(|_, at| now < *at + DAMAGE_BELIEVED_FOR);
@@ -199,18 +208,22 @@ impl Depot {
             }
             Some(Message::Lack { key, parts, holder }) => {
                 let Some(search) = self.searches.get_mut(&key) else { return };
-                search.note_hint(from, holder, now);
+                search.note_hint(from, holder, Evidence::Hearsay, now);
                 let parts = parts.into_iter().take(WINDOW);
                 parts.for_each(|index| search.on_lack(index, from, &mut self.asking, now));
             }
-            Some(Message::Enough(key)) => {
-                self.outbox.withdraw(from, &key);
-                self.parked.take(key, 0..=u32::MAX, |peer| peer == from);
-            }
+            Some(Message::Enough(key)) => self.withdraw(from, key, 0..=u32::MAX),
+            Some(Message::Got(key, index)) => self.withdraw(from, key, index..=index),
             Some(Message::Seek(key)) if self.stock.whole(&key).is_some() || self.has_copy(&key) => {
                 self.say(from, Message::Have(key));
             }
             Some(Message::Seek(_)) => {}
+            Some(Message::Offer(key)) => self.on_offer(from, key, now),
+            Some(Message::Spread(key)) => {
+                if self.consignments.is_offered(&key) && self.keepers(&key, 0).contains(&from) {
+                    self.spread_from_anywhere(key, now);
+                }
+            }
             Some(Message::Have(key)) => {
                 let search = self.searches.get_mut(&key);
                 search.into_iter().for_each(|it| it.note_holder(from, Evidence::SaysSo, now));
@@ -264,7 +277,7 @@ impl Depot {
     fn search(&mut self, key: Key, now: Instant) -> &mut Search {
         let (me, holder) = (self.asking.peers.me, self.holder(&key));
         let search = self.searches.entry(key).or_insert_with(|| Search::new(key, me, now));
-        search.note_hint(me, holder, now);
+        search.note_hint(me, holder, Evidence::NamedByAServer, now);
         search
     }
 
@@ -325,7 +338,7 @@ impl Depot {
             search.on_part(index, from, &mut self.asking, now);
             match holder == Some(from) {
                 true => search.note_holder(from, Evidence::HasServed, now),
-                false => search.note_hint(from, holder, now),
+                false => search.note_hint(from, holder, Evidence::NamedByAServer, now),
             }
         }
         let payer = if is_sought { Payer::Clients } else { Payer::Peer(from) };
@@ -364,27 +377,51 @@ impl Depot {
     pub fn consign(&mut self, key: Key, bytes: Bytes, now: Instant) {
         if self.add_whole(key, bytes, Payer::Shard(key.shard), now) {
             self.consignments.take(key, now);
-            self.spread(key, now);
+            // Each try of a block that waits there would otherwise take more of them.
+            let may_wait = self.log.as_ref().is_some_and(|log| log.is_short_of_lines(key.shard));
+            if self.open.contains(&key) {
+                self.offer_for_open_blocks(now);
+            } else if !may_wait {
+                self.spread(key, now);
+            }
         }
     }
 
-    pub fn note_turned_away(&mut self, key: &Key) {
-        self.consignments.note_turned_away(key);
-    }
-
-    fn spread_for_open_blocks(&mut self, now: Instant) {
+    fn offer_for_open_blocks(&mut self, now: Instant) {
         let standing = |key: &Key| match self.log.as_ref().filter(|_| self.open.contains(key)) {
             None => Standing::Unlogged,
             Some(log) if log.holders(key).is_empty() => Standing::Awaited,
             Some(_) => Standing::Held,
         };
-        for key in self.consignments.review(standing, |key| self.folder.is_loose(key), now) {
-            if self.stock.whole(&key).is_some() {
-                self.spread(key, now);
-            } else if self.has_copy(&key) {
-                self.spreading.insert(key);
-                self.read(key);
+        let gap = |key: &Key| OFFERS_APART + self.asking.peers.lines.time_to_spread(key);
+        for (key, step) in
+            self.consignments.review(standing, |it| self.folder.is_loose(it), gap, now)
+        {
+            let mut keepers = self.keepers(&key, 0);
+            keepers.retain(|&peer| self.asking.peers.is_usable(peer, now));
+            match step {
+                Step::Offer(nth) if !keepers.is_empty() => {
+                    self.say(keepers[nth % keepers.len()], Message::Offer(key));
+                }
+                _ => self.spread_from_anywhere(key, now),
             }
+        }
+    }
+
+    fn on_offer(&mut self, from: ValidatorId, key: Key, now: Instant) {
+        let is_lacking = self.is_keeper(&key, 0) && self.stock.part(&key, 0).is_none();
+        if is_lacking && !self.invited.contains_key(&key) {
+            self.invited.insert(key, now);
+            self.say(from, Message::Spread(key));
+        }
+    }
+
+    fn spread_from_anywhere(&mut self, key: Key, now: Instant) {
+        if self.stock.whole(&key).is_some() {
+            self.spread(key, now);
+        } else if self.has_copy(&key) {
+            self.spreading.insert(key);
+            self.read(key);
         }
     }
 
@@ -450,6 +487,11 @@ impl Depot {
         if !lacking.is_empty() {
             self.say(from, Message::Lack { key, parts: lacking, holder: self.holder(&key) });
         }
+    }
+
+    fn withdraw(&mut self, from: ValidatorId, key: Key, parts: RangeInclusive<u32>) {
+        self.outbox.withdraw(from, &key, &parts);
+        self.parked.take(key, parts, |peer| peer == from);
     }
 
     fn may_read_for(&mut self, peer: ValidatorId, key: &Key, now: Instant) -> bool {

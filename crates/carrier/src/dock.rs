@@ -28,6 +28,9 @@ pub trait Log: Send + Sync {
 
     /// Those who say that they have run one that names this. Some may lie.
     fn holders(&self, key: &Key) -> Vec<ValidatorId>;
+
+    /// Whether the shard's blocks may have to wait at the door for the lines.
+    fn is_short_of_lines(&self, shard: u16) -> bool;
 }
 
 pub(crate) type Letter = (ValidatorId, Bulk);

@@ -35,7 +35,6 @@ pub(crate) enum Call {
     /// One of those for this key has been dropped.
     Dropped(Key),
     Spread(Key, Bytes),
-    TurnedAway(Key),
 }
 
 #[derive(Clone)]
@@ -67,11 +66,6 @@ impl Carrier {
     /// The caller has checked that block. Repeats are cheap.
     pub fn spread(&self, key: Key, bytes: Bytes) {
         _ = self.calls.send(Call::Spread(key, bytes));
-    }
-
-    /// The producer of bytes that were to be spread has been told to send them again.
-    pub fn note_turned_away(&self, key: Key) {
-        _ = self.calls.send(Call::TurnedAway(key));
     }
 
     pub fn figures(&self) -> Figures {

@@ -29,6 +29,11 @@ pub enum Message {
     /// "Do you have the whole?" Only those who do answer.
     Seek(Key),
     Have(Key),
+    /// It withdraws the sender's request for this part, which another has sent.
+    Got(Key, u32),
+    /// To a keeper of the first part: "Shall I spread this?" It answers one of those who ask, if it lacks that part.
+    Offer(Key),
+    Spread(Key),
 }
 
 /// Why a part is sent.

@@ -4,7 +4,10 @@ use crate::{Key, Reason};
 use lattice_protocol::ValidatorId;
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Bound::{Excluded, Unbounded},
+    ops::{
+        Bound::{Excluded, Unbounded},
+        RangeInclusive,
+    },
 };
 use tokio::time::Instant;
 
@@ -95,11 +98,11 @@ impl Outbox {
         })
     }
 
-    pub fn withdraw(&mut self, peer: ValidatorId, key: &Key) {
+    pub fn withdraw(&mut self, peer: ValidatorId, key: &Key, parts: &RangeInclusive<u32>) {
         let party = Party::Peer(peer);
         for Queue { parties, .. } in &mut self.queues {
             let Some(jobs) = parties.get_mut(&party) else { continue };
-            jobs.retain(|job| job.to != peer || job.key != *key);
+            jobs.retain(|job| job.to != peer || job.key != *key || !parts.contains(&job.index));
             if jobs.is_empty() {
                 parties.remove(&party);
             }

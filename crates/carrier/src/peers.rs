@@ -1,8 +1,8 @@
 //! What is known of each peer, and what it may cost.
 
 use crate::{
-    PART_BYTES,
-    timers::{GUESTS_ROUND_TRIP, LONGEST_PATIENCE, PATIENCE, STRUCK_FOR},
+    Key, PART_BYTES,
+    timers::{AWAITED_AT_ONCE, GUESTS_ROUND_TRIP, LONGEST_PATIENCE, PATIENCE, STRUCK_FOR},
 };
 use lattice_link::{Limit, Limiter, Link, timers::SHUNNED_FOR};
 use lattice_protocol::{Committee, Seats, ValidatorId};
@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// So many parts are asked of one peer at a time.
 pub const WINDOW: usize = 16;
+/// Of all peers together, however thin the line. With fewer, one that is dead would leave it idle.
+const LEAST_AWAITED_BYTES: usize = 3 * PART_BYTES;
 const DELAYS_REMEMBERED: usize = 31;
 const QUESTIONS: Limit = Limit::per_second(500);
 /// In bytes, of closed blocks that it makes this node read from its disk.
@@ -32,6 +34,8 @@ pub struct Lines {
     pub round_trips: Vec<Option<Duration>>,
     /// Sorted. They may hold what no seated validator does.
     pub leavers: Vec<ValidatorId>,
+    /// Sorted. Some of a part from each has come, and the link is asking for the rest.
+    pub senders: Vec<ValidatorId>,
 }
 
 impl Lines {
@@ -46,11 +50,17 @@ impl Lines {
             rate: link.uplink_rate(),
             round_trips,
             leavers,
+            senders: link.bulk_senders(),
         }
     }
 
     pub fn time_of_parts(&self, parts: usize) -> Duration {
         Duration::from_secs_f64((parts * PART_BYTES) as f64 / self.rate)
+    }
+
+    /// For a node to send all parts, and their keepers to pass them on, if their lines are like this one.
+    pub fn time_to_spread(&self, key: &Key) -> Duration {
+        Duration::from_secs_f64(2.0 * key.length() as f64 / self.rate).min(LONGEST_PATIENCE)
     }
 }
 
@@ -70,6 +80,7 @@ pub struct Peers {
     pub me: ValidatorId,
     pub lines: Lines,
     peers: BTreeMap<ValidatorId, Peer>,
+    awaited_bytes: usize,
     /// Of the latest answers, beyond their round trips.
     delays: VecDeque<Duration>,
     /// Their median, which a lying third cannot set.
@@ -82,6 +93,7 @@ impl Peers {
             me,
             lines,
             peers: BTreeMap::new(),
+            awaited_bytes: 0,
             delays: VecDeque::new(),
             usual_delay: Duration::ZERO,
         }
@@ -128,12 +140,27 @@ impl Peers {
         self.peers.get(&peer).is_none_or(|it| it.awaited < WINDOW)
     }
 
+    /// Only answers then make room for further requests, so those keep to the pace of whatever is slowest.
+    pub fn is_line_full(&self) -> bool {
+        let most = (self.lines.rate * AWAITED_AT_ONCE.as_secs_f64()) as usize;
+        self.awaited_bytes >= most.max(LEAST_AWAITED_BYTES)
+    }
+
+    pub fn is_sending(&self, peer: ValidatorId) -> bool {
+        self.lines.senders.binary_search(&peer).is_ok()
+    }
+
     /// Returns how long the answer may take.
-    pub fn begin_request(&mut self, peer: ValidatorId) -> Duration {
+    pub fn begin_request(&mut self, peer: ValidatorId, bytes: usize, now: Instant) -> Duration {
         self.of(peer).awaited += 1;
-        let queue = self.lines.time_of_parts(1 + self.peers[&peer].awaited);
-        self.round_trip(peer).unwrap_or_default() * 5 / 4
-            + (PATIENCE + queue).max(self.longest_usual_delay())
+        self.awaited_bytes += bytes;
+        // On a thin line it shares the downlink with all that is awaited.
+        let beside = self.awaited_bytes.min(LEAST_AWAITED_BYTES).div_ceil(PART_BYTES);
+        let queue = self.lines.time_of_parts(1 + self.peers[&peer].awaited.max(beside));
+        // Others' slow answers do not excuse one that has given none since it was last asked.
+        let usual =
+            if self.is_struck(peer, now) { Duration::ZERO } else { self.longest_usual_delay() };
+        self.round_trip(peer).unwrap_or_default() * 5 / 4 + (PATIENCE + queue).max(usual)
     }
 
     pub fn note_answer(&mut self, peer: ValidatorId, took: Duration) {
@@ -149,8 +176,9 @@ impl Peers {
         (3 * self.usual_delay).min(LONGEST_PATIENCE)
     }
 
-    pub fn end_request(&mut self, peer: ValidatorId) {
+    pub fn end_request(&mut self, peer: ValidatorId, bytes: usize) {
         self.of(peer).awaited -= 1;
+        self.awaited_bytes -= bytes;
     }
 
     pub fn note_served(&mut self, peer: ValidatorId, now: Instant) {

@@ -175,7 +175,6 @@ impl Porter {
             Call::Dropped(key) if self.waiters.contains_key(&key) => self.review(key),
             Call::Dropped(_) => {}
             Call::Spread(key, bytes) => self.depot.consign(key, bytes, Instant::now()),
-            Call::TurnedAway(key) => self.depot.note_turned_away(&key),
         }
     }
 

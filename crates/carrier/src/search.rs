@@ -21,8 +21,13 @@ const ASKED_BY_A_KEEPER: usize = 8;
 const MOST_ASKED_AT_ONCE: usize = 8;
 /// With 35 holders among 1,023, two rounds in three find one.
 const SOUGHT_AT_ONCE: usize = 32;
+/// A client's block has been run by about so many, so its search begins with fewer questions.
+const USUAL_HOLDERS: usize = 35;
 /// The messages that a node sends for all data that does not come, and as many for its clients.
 const PROBES: Limit = Limit::per_second(300);
+/// A part that is arriving may take the line's time for so many. Bursts that overflow a short queue are
+/// repaired a few datagrams at a time.
+const SLOWEST_PART: usize = 24;
 /// Headers and spare fragments.
 const WIRE_PER_BYTE: f64 = 1.14;
 
@@ -30,6 +35,8 @@ const WIRE_PER_BYTE: f64 = 1.14;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Evidence {
     HasServed,
+    /// A keeper has named it beside a sound part. Lying backers are only named by the log.
+    NamedByAServer,
     SaysSo,
     Hearsay,
 }
@@ -80,19 +87,39 @@ impl Asking {
     fn has_room_at(&mut self, now: Instant) -> Option<Instant> {
         self.answers.opens_at(self.downlink(), now)
     }
+
+    fn begin(&mut self, peer: ValidatorId, bytes: usize, waits: bool, now: Instant) -> Request {
+        self.expect(bytes as f64, now);
+        Request {
+            peer,
+            bytes,
+            sent: now,
+            patience: self.peers.begin_request(peer, bytes, now),
+            waits,
+        }
+    }
 }
 
 struct Request {
     peer: ValidatorId,
+    bytes: usize,
     sent: Instant,
     patience: Duration,
     waits: bool,
 }
 
 impl Request {
-    fn deadline(&self, peers: &Peers) -> Instant {
+    /// A second copy of a part that is arriving would only slow the first.
+    fn deadline(&self, peers: &Peers, now: Instant) -> Instant {
         let served = peers.last_served(self.peer).unwrap_or(self.sent);
-        served.clamp(self.sent, self.sent + LONGEST_EXTRA_PATIENCE) + self.patience
+        let slowest = peers.lines.time_of_parts(SLOWEST_PART);
+        let arriving =
+            if peers.is_sending(self.peer) { now.min(self.sent + slowest) } else { self.sent };
+        served.clamp(self.sent, self.sent + LONGEST_EXTRA_PATIENCE).max(arriving) + self.patience
+    }
+
+    fn end(&self, peers: &mut Peers) {
+        peers.end_request(self.peer, self.bytes);
     }
 }
 
@@ -104,6 +131,8 @@ struct Gap {
     awaited: Vec<Request>,
     /// The first that went unanswered for too long.
     overdue: Option<Request>,
+    /// Those who are awaited no more, and may yet send it.
+    left: Vec<ValidatorId>,
     rests_until: Instant,
 }
 
@@ -116,6 +145,8 @@ pub struct Search {
     pub requested: Instant,
     /// When it next has something to do.
     pub due: Instant,
+    /// It has more to ask once the line has room.
+    pub is_held_back: bool,
     /// The last state of the log whose holders it knows.
     pub log_seen: Option<u64>,
     gaps: BTreeMap<u32, Gap>,
@@ -126,9 +157,14 @@ pub struct Search {
     waited_for: Vec<ValidatorId>,
     /// Of the first request since a part last came.
     vain_since: Option<Instant>,
+    stepped: Instant,
     /// All who may have some part have been asked for it.
     is_at_a_loss: bool,
     probes: u32,
+    /// How many validators they have sought among.
+    sought: usize,
+    /// Their messages since a part last came.
+    vain_messages: usize,
     next_probe: Instant,
     /// It makes validators ask holders in different orders.
     salt: u64,
@@ -143,14 +179,18 @@ impl Search {
             began: now,
             requested: now,
             due: now,
+            is_held_back: false,
             log_seen: None,
             gaps,
             holders,
             informers,
             waited_for,
             vain_since,
+            stepped: now,
             is_at_a_loss: false,
             probes: 0,
+            sought: 0,
+            vain_messages: 0,
             next_probe: now,
             salt: key.lot(u32::MAX, me.into()),
         }
@@ -170,9 +210,16 @@ impl Search {
     }
 
     pub fn add_gap(&mut self, index: u32, keepers: Vec<ValidatorId>, now: Instant) {
-        let (tries, asked, awaited) = <_>::default();
-        let new =
-            Gap { keepers: Vec::new(), tries, asked, awaited, overdue: None, rests_until: now };
+        let (tries, asked, awaited, left) = <_>::default();
+        let new = Gap {
+            keepers: Vec::new(),
+            tries,
+            asked,
+            awaited,
+            overdue: None,
+            left,
+            rests_until: now,
+        };
         self.gaps.entry(index).or_insert(new).keepers = keepers;
         self.due = now;
     }
@@ -187,10 +234,16 @@ impl Search {
         }
     }
 
-    pub fn note_hint(&mut self, from: ValidatorId, holder: Option<ValidatorId>, now: Instant) {
+    pub fn note_hint(
+        &mut self,
+        from: ValidatorId,
+        holder: Option<ValidatorId>,
+        evidence: Evidence,
+        now: Instant,
+    ) {
         if let Some(holder) = holder.filter(|_| !self.informers.contains(&from)) {
             self.informers.push(from);
-            self.note_holder(holder, Evidence::Hearsay, now);
+            self.note_holder(holder, evidence, now);
         }
     }
 
@@ -199,20 +252,29 @@ impl Search {
         if let Some(request) = gap.overdue.iter().chain(&gap.awaited).find(|it| it.peer == from) {
             asking.peers.note_answer(from, now - request.sent);
         }
-        for Request { peer, .. } in gap.awaited {
-            asking.peers.end_request(peer);
+        let others = gap.left.iter().copied().chain(gap.awaited.iter().map(|it| it.peer));
+        let others = others.filter(|&peer| peer != from);
+        asking.said.extend(others.map(|peer| (peer, Message::Got(self.key, index))));
+        for request @ Request { peer, .. } in gap.awaited {
+            request.end(&mut asking.peers);
             self.waited_for.extend((peer != from).then_some(peer));
         }
+        let refund = std::mem::take(&mut self.vain_messages) as f64;
+        asking.probes[self.gate()].spent.spend(-refund, PROBES, now);
         (self.vain_since, self.due) = (None, now);
     }
 
     pub fn on_lack(&mut self, index: u32, from: ValidatorId, asking: &mut Asking, now: Instant) {
         let Some(gap) = self.gaps.get_mut(&index) else { return };
         for request in gap.awaited.extract_if(.., |request| request.peer == from) {
-            asking.peers.end_request(from);
-            asking.expect(-(self.key.length_of(index) as f64), now);
+            request.end(&mut asking.peers);
+            asking.expect(-(request.bytes as f64), now);
             if request.waits {
-                let is_fetching = self.holders.values().any(|it| *it < Evidence::Hearsay);
+                let is_fetching = self
+                    .holders
+                    .values()
+                    .any(|it| matches!(it, Evidence::HasServed | Evidence::SaysSo));
+                gap.left.push(from);
                 gap.rests_until = now
                     + if is_fetching { FETCHING_KEEPER_AWAITED_FOR } else { KEEPER_AWAITED_FOR };
                 self.waited_for.push(from);
@@ -223,9 +285,9 @@ impl Search {
 
     /// Tells those who may still send something not to.
     pub fn end(mut self, asking: &mut Asking) {
-        for Request { peer, .. } in self.gaps.into_values().flat_map(|gap| gap.awaited) {
-            asking.peers.end_request(peer);
-            self.waited_for.push(peer);
+        for request in self.gaps.into_values().flat_map(|gap| gap.awaited) {
+            request.end(&mut asking.peers);
+            self.waited_for.push(request.peer);
         }
         self.waited_for.sort();
         self.waited_for.dedup();
@@ -236,6 +298,15 @@ impl Search {
     pub fn step(&mut self, asking: &mut Asking, now: Instant) -> bool {
         let said_before = asking.said.len();
         self.give_up_on_late_peers(&mut asking.peers, now);
+        // Its own line explains that wait.
+        let mut awaited = self.gaps.values().flat_map(|gap| &gap.awaited);
+        let is_queued = self.is_held_back || awaited.any(|it| asking.peers.is_sending(it.peer));
+        if let Some(since) = &mut self.vain_since
+            && is_queued
+        {
+            *since += now - self.stepped.max(*since);
+        }
+        (self.stepped, self.is_held_back) = (now, false);
         let is_stalled = self.is_stalled(&asking.peers, now);
         let gaps_due = if is_stalled { None } else { self.ask_for_gaps(asking, now) };
         let is_probing = is_stalled || self.is_at_a_loss;
@@ -246,7 +317,7 @@ impl Search {
             }
         }
         let awaited = self.gaps.values().flat_map(|gap| &gap.awaited);
-        let deadlines = awaited.map(|request| request.deadline(&asking.peers));
+        let deadlines = awaited.map(|request| request.deadline(&asking.peers, now));
         let probe_due = is_probing.then_some(self.next_probe);
         self.due =
             deadlines.chain(gaps_due).chain(probe_due).fold(now + CYCLES_APART, Instant::min);
@@ -260,12 +331,13 @@ impl Search {
     fn give_up_on_late_peers(&mut self, peers: &mut Peers, now: Instant) {
         for gap in self.gaps.values_mut() {
             let is_over =
-                |it: &mut Request| now >= it.deadline(peers) || peers.is_banned(it.peer, now);
+                |it: &mut Request| now >= it.deadline(peers, now) || peers.is_banned(it.peer, now);
             for request @ Request { peer, .. } in
                 Vec::from_iter(gap.awaited.extract_if(.., is_over))
             {
+                request.end(peers);
                 gap.overdue.get_or_insert(request);
-                peers.end_request(peer);
+                gap.left.extend((!gap.left.contains(&peer)).then_some(peer));
                 peers.strike(peer, now);
                 self.waited_for.extend((!self.waited_for.contains(&peer)).then_some(peer));
             }
@@ -279,6 +351,10 @@ impl Search {
         let idle = self.gaps.iter().filter(|(_, gap)| gap.awaited.is_empty());
         for (index, rests_until) in Vec::from_iter(idle.map(|(&index, it)| (index, it.rests_until)))
         {
+            if now >= rests_until && asking.peers.is_line_full() {
+                self.is_held_back = true;
+                break;
+            }
             if let Some(later) =
                 (now < rests_until).then_some(rests_until).or_else(|| asking.has_room_at(now))
             {
@@ -300,11 +376,12 @@ impl Search {
             for peer in Vec::from_iter(free.take(width)) {
                 // Only the first, or all its keepers would send a part that comes late.
                 let waits = gap.tries == 0 && gap.awaited.is_empty() && gap.keepers.contains(&peer);
-                let patience = asking.peers.begin_request(peer);
-                asking.expect(self.key.length_of(index) as f64, now);
-                gap.awaited.push(Request { peer, sent: now, patience, waits });
+                gap.awaited.push(asking.begin(peer, self.key.length_of(index), waits, now));
                 gap.asked.push(peer);
                 asks.entry((peer, waits)).or_default().push(index);
+                if asking.peers.is_line_full() {
+                    break;
+                }
             }
             if gap.awaited.is_empty() {
                 note_due(now + HELD_BACK_FOR);
@@ -369,9 +446,13 @@ impl Search {
             said.extend(asked.map(|peer| (peer, ask.clone())));
         }
         if self.purpose.is_some() {
-            let (seats, first) =
-                (&peers.lines.seats, self.salt as u32 as usize + round * SOUGHT_AT_ONCE);
-            let ranks = (first..).take(SOUGHT_AT_ONCE.min(seats.count()));
+            let (seats, first) = (&peers.lines.seats, self.salt as u32 as usize + self.sought);
+            let width = match round == 0 && self.purpose == Some(Purpose::Client) {
+                true => (2 + 2 * seats.count() / USUAL_HOLDERS).min(SOUGHT_AT_ONCE),
+                false => SOUGHT_AT_ONCE,
+            };
+            self.sought += width;
+            let ranks = (first..).take(width.min(seats.count()));
             let leavers = &peers.lines.leavers;
             let leavers = (first..)
                 .take(SOUGHT_AT_ONCE.min(leavers.len()))
@@ -384,6 +465,7 @@ impl Search {
             said.extend(unknown.map(|peer| (peer, Message::Seek(self.key))));
         }
         asking.probes[self.gate()].spent.spend(said.len() as f64, PROBES, now);
+        self.vain_messages += said.len();
         asking.said.extend(said);
         self.next_probe = now + PROBE_RETRY.after(self.probes);
         (self.probes, self.is_at_a_loss) = (self.probes + 1, false);

@@ -26,6 +26,8 @@ pub const STALLED_AFTER: Duration = secs(2);
 pub const PROBE_RETRY: Retry = Retry::between(ms(300), secs(2)).growing(125, 3);
 /// So much of the line's time is asked for at once. It fits the envelope's queue.
 pub const ASKED_AT_ONCE: Duration = ms(20);
+/// So much of it is awaited at most. That keeps the line busy over the longest round trip.
+pub const AWAITED_AT_ONCE: Duration = ms(500);
 /// Until a limit that has held something back is tried again.
 pub const HELD_BACK_FOR: Duration = ms(4);
 
@@ -50,10 +52,8 @@ pub const IDLE_PARTS_KEPT_FOR: Duration = secs(30);
 pub const IDLE_COPY_KEPT_FOR: Duration = secs(3);
 /// Producers repeat a block every second or so, and its keepers rarely lose anything.
 pub const SPREADS_APART: Duration = secs(10);
-/// Well inside [`IDLE_PARTS_KEPT_FOR`]. Keepers may also have restarted.
-pub const KEEPERS_TRUSTED_FOR: Duration = secs(20);
-/// A producer that is turned away has been held for 2 s, and soon tries again.
-pub const PRODUCER_RETURNS_WITHIN: Duration = secs(5);
+/// Between offers of one block's bytes, beyond the time that their spreading takes.
+pub const OFFERS_APART: Duration = secs(1);
 pub const SWEPT_EVERY: Duration = secs(1);
 /// A failed read may have been a passing fault.
 pub const DAMAGE_BELIEVED_FOR: Duration = secs(60);

@@ -1,6 +1,6 @@
 //! Puts fragmented messages together, and says which fragments to ask for again.
 
-use super::{MAX_MESSAGE_BYTES, frame::Place};
+use super::{Link, MAX_MESSAGE_BYTES, frame::Place};
 use crate::timers::REPAIR_RETRY;
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId};
@@ -168,5 +168,12 @@ impl Reassembly {
             self.partials.retain(|(peer, _), _| *peer != greediest);
             self.held.remove(&greediest);
         }
+    }
+}
+
+impl Link {
+    /// The peers of which a message of blocks' data is partly here, sorted.
+    pub fn bulk_senders(&self) -> Vec<ValidatorId> {
+        self.freight.reassembly.held.keys().copied().collect()
     }
 }

@@ -20,7 +20,6 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use lattice_carrier::Key;
 use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::{BlockRef, Entry, Evidence, Manifest, Report, Signed, Verdict};
 use std::{fmt::Display, ops::RangeInclusive};
@@ -48,7 +47,7 @@ pub async fn submit_block(
     Extension(client): Extension<Peer>,
     parcel: Parcel,
 ) -> Result<Receipt, ErrorBody> {
-    let (block, has_bytes) = (parcel.block, parcel.unread.is_some());
+    let block = parcel.block;
     block_bytes::take(&api, client, parcel).await?;
     let attempt = async |deadline| {
         let receipt = take_block(&api, block, deadline).await?;
@@ -65,9 +64,6 @@ pub async fn submit_block(
         && !overload::is_own_fault(&api.node.settled().ledger, block.message.shard)
     {
         api.note_turned_away();
-    }
-    if has_bytes && answer.is_err() {
-        Key::all_of(&block.message).for_each(|key| api.node.carrier().note_turned_away(key));
     }
     let lacks_bytes = block_bytes::are_lacking(&api, &block.message);
     answer.map(|receipt| Receipt {

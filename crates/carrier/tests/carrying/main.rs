@@ -12,7 +12,7 @@ use lattice_link::{
     timers::{ms, secs},
 };
 use lattice_protocol::{Content, ValidatorId};
-use network::Network;
+use network::{Network, SHORT_OF_LINES};
 use std::{future::ready, io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +20,11 @@ const MB: usize = 1_000_000;
 
 fn p99(sorted: &[Duration]) -> Duration {
     sorted[sorted.len() * 99 / 100]
+}
+
+/// Of the parts that all carriers have sent, without the link's headers and repairs.
+fn bytes_served(network: &Network) -> usize {
+    network.carriers.iter().map(|it| it.figures().bytes_sent as usize).sum()
 }
 
 fn longest(waits: Vec<Duration>) -> Duration {
@@ -132,6 +137,19 @@ async fn a_holder_that_the_log_does_not_name_is_found() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_client_gets_many_closed_blocks_a_second_that_its_node_lacks() {
+    let network = Network::honest(100);
+    let blocks = Vec::from_iter((0..300).map(|_| network.block(0, 2000)));
+    for (nth, block) in (0..).zip(&blocks) {
+        (0..35).for_each(|holder| network.give(1 + (nth * 13 + holder * 7) % 99, block));
+    }
+    let fetches = blocks.iter().map(|block| network.fetch([0], block, Purpose::Client));
+    let wait = longest(join_all(fetches).await.concat());
+    println!("{wait:?}");
+    assert!(wait < secs(5), "{wait:?}");
+}
+
 /// Each has a door of its own, and ten runners. Returns the longest wait.
 async fn log_and_run(network: &Network, blocks: &[(Key, Bytes)]) -> Duration {
     blocks.iter().for_each(|(key, _)| network.log(*key, Some(Vec::new())));
@@ -167,20 +185,48 @@ async fn nor_do_those_whose_doors_have_restarted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_the_doors_that_turned_a_block_away_only_the_last_spreads_it_again() {
-    let network = Network::honest(20);
+async fn a_block_that_has_waited_at_many_doors_is_spread_by_one() {
+    let network = Network::honest(40);
     let block = network.block(0, MB);
-    for (door, pause) in (0..5).zip([0, 0, 0, 45, 1]) {
-        network.submit(door, &block);
-        network.carriers[usize::from(door)].note_turned_away(block.0);
-        sleep(secs(pause)).await;
-    }
-    let sent = || Vec::from_iter(network.carriers.iter().map(|it| it.figures().bytes_sent));
-    let before = sent();
+    (0..10).for_each(|door| network.submit(door, &block));
+    sleep(secs(45)).await;
+    let before = bytes_served(&network);
     network.log(block.0, Some(Vec::new()));
-    sleep(secs(10)).await;
-    assert_eq!(sent(), before);
-    assert!(longest(network.fetch(10..20, &block, Purpose::Run).await) < secs(1));
+    sleep(secs(5)).await;
+    network.submit(10, &block);
+    sleep(secs(5)).await;
+    let copies = (bytes_served(&network) - before) as f64 / MB as f64;
+    assert!((2.0..=4.0).contains(&copies), "{copies}");
+    assert!(longest(network.fetch(20..30, &block, Purpose::Run).await) < secs(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_that_must_wait_for_the_lines_takes_none_of_them_meanwhile() {
+    let network = Network::honest(20);
+    network.log(network.block(0, 1).0, Some(Vec::new()));
+    sleep(secs(1)).await;
+    let block = network.block(SHORT_OF_LINES, MB);
+    (0..5).for_each(|door| network.submit(door, &block));
+    sleep(secs(5)).await;
+    assert_eq!(bytes_served(&network), 0);
+    network.log(block.0, Some(Vec::new()));
+    assert!(longest(network.fetch(10..20, &block, Purpose::Run).await) < secs(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thin_line_among_wide_ones_draws_each_part_about_once() {
+    for (length, count) in [(20_000, 20), (270_000, 4)] {
+        let network = Network::honest(7);
+        network.wires().ports[0].mbit_s = Some(0.512);
+        warm_up(&network).await;
+        let blocks = Vec::from_iter((0..count).map(|_| network.block(0, length)));
+        blocks.iter().for_each(|block| (1..5).for_each(|holder| network.give(holder, block)));
+        let fetches = blocks.iter().map(|block| network.fetch([0], block, Purpose::Client));
+        let wait = longest(join_all(fetches).await.concat());
+        let copies = bytes_served(&network) as f64 / (count * length) as f64;
+        println!("{length}: {wait:?}, {copies:.2} copies");
+        assert!(copies < 2.0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const ROUND_TRIPS_MS: [[u64; 4]; 4] =
     [[20, 90, 160, 200], [90, 20, 220, 280], [160, 220, 20, 130], [200, 280, 130, 20]];
+pub const SHORT_OF_LINES: u16 = 500;
 const QUEUE: Duration = ms(20);
 const HEADER_BYTES: usize = 48;
 
@@ -38,6 +39,10 @@ impl Log for Open {
     fn holders(&self, key: &Key) -> Vec<ValidatorId> {
         self.0.get(key).cloned().unwrap_or_default()
     }
+
+    fn is_short_of_lines(&self, shard: u16) -> bool {
+        shard == SHORT_OF_LINES
+    }
 }
 
 #[derive(Default)]
@@ -50,6 +55,8 @@ pub struct Port {
     /// What a liar sends behind its porter's back.
     pub forged: Vec<(ValidatorId, Bulk)>,
     pub is_down: bool,
+    /// If its line differs from the others.
+    pub mbit_s: Option<f64>,
     is_liar: bool,
     pub bytes_sent: usize,
 }
@@ -67,12 +74,13 @@ pub struct Wires {
 
 impl Wires {
     fn pass(&mut self, at: usize, way: usize, bytes: usize, now: Instant) -> Option<Instant> {
+        let mbit_s = self.ports[at].mbit_s.unwrap_or(self.mbit_s);
         let free_at = self.ports[at].free_at[way].get_or_insert(now);
         if *free_at > now + QUEUE {
             self.overflows += 1;
             return None;
         }
-        let seconds = (bytes + HEADER_BYTES) as f64 * 8e-6 / self.mbit_s;
+        let seconds = (bytes + HEADER_BYTES) as f64 * 8e-6 / mbit_s;
         *free_at = now.max(*free_at) + Duration::from_secs_f64(seconds);
         Some(*free_at)
     }

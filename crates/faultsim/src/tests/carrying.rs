@@ -2,7 +2,7 @@
 
 use super::{crash, plan};
 use crate::{
-    Outcome, Plan, Summary,
+    Millis, Outcome, Plan, Summary,
     cargo::Cargo,
     liar::Lies,
     network::{LineFault, Weather},
@@ -70,26 +70,33 @@ fn a_seed_with_an_election_at_its_end_gives_clients_their_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "a client cannot get")]
-fn known_issue_k83_seed_101_gives_a_client_its_bytes_over_a_line_of_512_kbit() {
+fn seed_101_gives_a_client_its_bytes_over_a_line_of_512_kbit() {
     recovers(&Plan::new(101).timed_by(210).with_data());
 }
 
-/// Each validator is to fetch about 6 Mbit/s and serve as much, which is well within the shards' quotas.
+/// Two shards send two blocks a second. At twelve copies of each, the lines could carry 1.4 at best.
+fn surge(lasts: Millis) -> Plan {
+    let (line, weather) =
+        (LineFault::Thin { kbit_s: 3000, queue: 100 }, Weather { delay: 40, ..Weather::default() });
+    let thin = (0..16).map(|machine| Fault::Line { machine, line, lasts: FOR_GOOD });
+    let faults = thin.chain([Fault::Weather(weather)]).map(|fault| (2000, fault));
+    let scenario = "traffic = { work = '10ms', hot_shards = 2, hot_slot = '1s' }".into();
+    Plan {
+        traffic: Traffic { scenario, liars: Vec::new(), lasts },
+        cargo: Some(Cargo { lengths: &[300_000], ..LONG }),
+        healed: (0..16).collect(),
+        last_blocks: Vec::new(),
+        ..plan(16, 2000, faults.collect())
+    }
+}
+
+/// Lines that were kept full would have the last block wait for half a minute.
 #[test]
-#[should_panic(expected = "the lines held up verdicts or bytes")]
-fn known_issue_k82_blocks_keep_their_minute_if_their_bytes_are_more_than_the_lines_carry() {
-    let line = LineFault::Thin { kbit_s: 2000, queue: 100 };
-    let faults = (0..4).map(|machine| (10_000, Fault::Line { machine, line, lasts: FOR_GOOD }));
-    let traffic =
-        Traffic { scenario: "traffic.work = '100ms'".into(), liars: Vec::new(), lasts: 90_000 };
-    let cargo = Some(Cargo { lengths: &[3_000_000], ..LONG });
-    let plan = Plan { traffic, cargo, ..plan(4, 10_000, faults.collect()) };
-    let Some(error) = (0..6).find_map(|seed| run(&plan.clone().timed_by(seed)).err()) else {
-        return;
-    };
+#[should_panic(expected = "the lines held up verdicts or a node")]
+fn known_issue_k82_a_minute_of_more_bytes_than_the_lines_carry_makes_nothing_late() {
+    let Err(error) = run(&surge(60_000)) else { return };
     let cause = error.root_cause().to_string();
-    let delays = ["late:", "no progress:", "data: a client cannot get"];
-    assert!(!delays.iter().any(|it| cause.starts_with(it)), "the lines held up verdicts or bytes");
+    let is_delay = ["late:", "no progress:"].iter().any(|it| cause.starts_with(it));
+    assert!(!is_delay, "the lines held up verdicts or a node");
     panic!("{error:#}");
 }

@@ -5,8 +5,12 @@ use crate::{NodeError, keeping::Sweeper};
 use lattice_carrier::{Carrier, Folder, Key, Log, Porter, Purpose};
 use lattice_execution::{Fetch, Supply, Want};
 use lattice_ledger::{Ledger, OpenBlock};
+use lattice_planner::Planner;
 use lattice_protocol::{Content, Digest, ValidatorId};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 use tokio::time::Instant;
 
 pub struct Carrying {
@@ -35,7 +39,8 @@ impl Supply for LanesSupply {
     }
 }
 
-struct OpenBlocks(Arc<Ledger>);
+/// With the shards that are short of lines.
+struct OpenBlocks(Arc<Ledger>, BTreeSet<u16>);
 
 impl Log for OpenBlocks {
     fn keys(&self) -> BTreeSet<Key> {
@@ -46,6 +51,10 @@ impl Log for OpenBlocks {
         let names_it = |open: &&OpenBlock| Key::all_of(&open.block).any(|it| it == *key);
         let blocks = Vec::from_iter(self.0.open_blocks().filter(names_it));
         self.0.seats().ids().filter(|&id| blocks.iter().any(|open| open.was_run_by(id))).collect()
+    }
+
+    fn is_short_of_lines(&self, shard: u16) -> bool {
+        self.1.contains(&shard)
     }
 }
 
@@ -63,7 +72,12 @@ impl Node {
         let tip = self.chain.tip();
         if std::mem::replace(&mut self.carrying.shown, tip.digest) != tip.digest {
             let has_bytes = tip.ledger.open_blocks().any(|it| it.block.contents().next().is_some());
-            let log = || Arc::new(OpenBlocks(tip.ledger.clone())) as Arc<dyn Log>;
+            // Planning is put off while a vote waits, so this goes by a plan that is made already.
+            let log = || {
+                let planner = LazyLock::get(&self.chain.settled().planner);
+                let short = planner.map(Planner::shards_short_of_lines).unwrap_or_default();
+                Arc::new(OpenBlocks(tip.ledger.clone(), short)) as Arc<dyn Log>
+            };
             self.network.dock.show_log(has_bytes.then(log));
         }
     }
