@@ -101,6 +101,14 @@ fn right_within(longest_s: f64, scenario: Scenario, timing: Timing) -> Summary {
     summary
 }
 
+/// On this seed an objected block's front has too many of the silent for a margin.
+#[test]
+fn blocks_that_such_a_third_leaves_alone_do_not_wait_behind_its_disputes() {
+    let scenario = Scenario { seed: 424200, ..cut_short("silent-objectors", 65) };
+    let summary = right_within(250.0, scenario, Timing::default());
+    assert!(summary.whole.undisputed_wait_s.unwrap().max < 10.0, "{summary}");
+}
+
 /// Every dispute then needs the slowest lanes, for 0.77 s. These 133 open within 20 s, so no order of
 /// work ends the last in much under 82 s (`journal/objecting-third.md`).
 #[test]
