@@ -22,6 +22,7 @@ These mend wrong answers, so their measure is whether the fault still shows. Unl
 | Only what the certified root proves is served | [serving-what-the-root-proves](serving-what-the-root-proves.md), [receipts-only-on-a-proof](receipts-only-on-a-proof.md), [going-on-past-lost-hashes](going-on-past-lost-hashes.md), [a-rivals-backup](a-rivals-backup.md) | Real runs beside 0.6.0. A read's cost was timed alone, three times |
 | A flood delays a hold, and hides no witness | [strangers-wait-in-turn](strangers-wait-in-turn.md) | A real run beside 0.6.0 |
 | An election is one handover | [an-election-is-one-handover](an-election-is-one-handover.md), [leavers-that-vanish](leavers-that-vanish.md), [newcomers-have-no-detours](newcomers-have-no-detours.md) | One real run of 18 validators, and 98 seeds. Never run among 900 |
+| A newcomer votes in its era's first term | [a-newcomers-first-term](a-newcomers-first-term.md) | Alone, on three real seeds and a busy host. Two further options are [a patch](a-newcomers-first-term.patch) |
 
 ## No wrong verdict from data, probes or executors
 
@@ -59,7 +60,7 @@ A block's account also gained its votes by kind, in `df58854c`. That had no riva
 
 ## 250 blocks a second
 
-[where-the-time-goes](where-the-time-goes.md) has every run among 1,023 real validators. **Each of those had several changes at once, so none shows one change's gain at that size.**
+[where-the-time-goes](where-the-time-goes.md) has every run among 1,023 real validators. **Those are single runs, mostly with several changes at once, so they prove no one change's gain at that size.**
 
 | Decision | Entry | Losing designs | Measured alone |
 |---|---|---|---|
@@ -72,6 +73,8 @@ A block's account also gained its votes by kind, in `df58854c`. That had no riva
 | Five changes for shorter heights | [shorter-heights](shorter-heights.md) | [Threads](shorter-heights-threads.patch) | One simulated, two seen in one shared run, and two never timed |
 | No batch is proposed ahead | [proposing-ahead](proposing-ahead.md) | [The design](proposing-ahead.patch) | Simulated, and it lost under strain |
 | No reserves for stragglers | [reserves-for-stragglers](reserves-for-stragglers.md) | [Reserves](reserves-for-stragglers.patch), [passing over sooner](reserves-for-stragglers-prompt.patch) | Yes, in three real pairs, of which two were disturbed |
+| No earlier contest for leading | [contests-that-ended-late](contests-that-ended-late.md) | [The design](contests-that-ended-late.patch) | In virtual time. One real run showed no gain |
+| The erasure code's tables are made at the start | [what-a-first-use-costs](what-a-first-use-costs.md) | Fat LTO, which is a setting | Yes, in three real runs of each. The waits were within noise |
 | No block runs before it is logged | [shorter-heights](shorter-heights.md#running-before-logging) | Argued | Not built |
 | A node that is behind fetches headers first | [headers-first](headers-first.md) | Argued | Yes, in three real pairs. The early snapshot only in a model |
 
@@ -87,6 +90,8 @@ A block's account also gained its votes by kind, in `df58854c`. That had no riva
 | Busy lanes get twice the relief | [relief-on-busy-lanes](relief-on-busy-lanes.md) | [No stand-ins](relief-on-busy-lanes.patch) | Only on tuned simulated seeds, where no p99 moved |
 | Crews go before seats | [crews-before-seats](crews-before-seats.md) | [Joining](crews-before-seats-joining.patch), [no hastening](crews-before-seats-no-hastening.patch), [orders](crews-before-seats-orders.patch) | No. The losers were, simulated |
 | Slow lanes begin long disputes early | [the-slow-lanes-of-a-dispute](the-slow-lanes-of-a-dispute.md) | [Trials](the-slow-lanes-of-a-dispute-trials.patch), [slow heights](the-slow-lanes-of-a-dispute-slow-heights.patch), [all vote](the-slow-lanes-of-a-dispute-all-vote.patch) | Step by step, simulated. Real processes gained nothing |
+| One stuck block no longer holds up the seats | [one-stuck-block](one-stuck-block.md) | [All vote](the-slow-lanes-of-a-dispute-all-vote.patch) | Each of two mends, on the one simulated seed |
+| The planner is unchanged on full lanes | [waits-on-full-lanes](waits-on-full-lanes.md) | [The design](waits-on-full-lanes.patch), [trials](waits-on-full-lanes-trials.patch), [relief](waits-on-full-lanes-relief.patch), [a fluid model](waits-on-full-lanes-fluid.patch) | Simulated. One real pair showed no gain |
 | A dispute still waits for a dead third | [the-floor-of-a-dispute](the-floor-of-a-dispute.md) | [A roll call](the-floor-of-a-dispute-roll-call.patch) | The patch's figures are lost |
 | A term has two views | [terms-of-two-views](terms-of-two-views.md) | Argued | Three lengths, on one simulated seed each |
 | One budget bounds the answer to silence | [a-budget-for-upkeep](a-budget-for-upkeep.md) | None kept | As a whole, in four real runs among 900. Its parts never |
@@ -112,3 +117,6 @@ A block's account also gained its votes by kind, in `df58854c`. That had no riva
 | It travels in plain parts, through three keepers | [carrying-the-data](carrying-the-data.md) | [Charged probes](carrying-the-data.patch); the others were argued | Four versions, in three real runs each. Never beside 0.6.0's example |
 | Lanes are handed the bytes, and `DataSource` is gone | [handing-over-the-bytes](handing-over-the-bytes.md) | Argued | Only its rule for spare duties |
 | The ledger rations bytes, and a folder keeps them | [keeping-a-blocks-bytes](keeping-a-blocks-bytes.md) | Argued | Rough times for each interface, among four nodes |
+| Blocks wait at the door while their bytes queue | [lines-at-the-door](lines-at-the-door.md) | Argued | On one real seed and a busy host, as a draft. Three pairs had the next two changes too |
+| A node asks for parts at its line's pace | [asking-at-the-lines-pace](asking-at-the-lines-pace.md) | [Narrower probes](asking-at-the-lines-pace.patch) | Most steps, in single runs in virtual time |
+| Bytes that have waited are offered again, and a wiped node fetches its share back | [bytes-that-wait-at-the-door](bytes-that-wait-at-the-door.md), [refetching-after-a-wipe](refetching-after-a-wipe.md) | A spread by each holder, which is in the history | By copies, among 36 real validators |
