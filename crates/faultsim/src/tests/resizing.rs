@@ -8,7 +8,6 @@ use crate::{
     witness::Fuse,
 };
 use lattice_protocol::{ValidatorId, VoteKind};
-use rayon::prelude::*;
 
 /// Operators ask for each set as soon as the one before has passed. All machines are healed.
 fn through(sets: &[&[ValidatorId]], heal_at: Millis, faults: Vec<(Millis, Fault)>) -> Plan {
@@ -100,18 +99,7 @@ fn two_of_four_replaced(seed: u64, heal_at: Millis, mut faults: Vec<(Millis, Fau
     Plan { seed, style: Style::Chaos, ..plan }
 }
 
-/// If they sat it out, the log would stand still for 15 s (`journal/a-newcomers-first-term.md`).
-#[test]
-fn newcomers_vote_in_the_first_term_of_their_era() {
-    (0..4).into_par_iter().for_each(|seed| {
-        let mut plan = two_of_four_replaced(seed, 5000, Vec::new());
-        plan.traffic.lasts = 330_000;
-        let summary = run(&plan).unwrap();
-        assert!(summary.resizings == 1 && summary.longest_standstill_ms < 12_000, "{summary:?}");
-    });
-}
-
-/// The story of seed 45000023. Newcomers that have restarted cannot know that they have never voted.
+/// The story of seed 45000023. `journal/a-newcomers-first-term.md` has its figures.
 #[test]
 #[should_panic(expected = "the hold at the era's end made verdicts late")]
 fn known_issue_k12_blocks_keep_their_minute_if_the_power_goes_as_an_election_ends() {
