@@ -228,8 +228,8 @@ impl<'a> World<'a> {
             let mut has_recovered = self.await_recovery(is_held && can_go_on)?;
             // Nodes may wait for a batch that was never final. Giving that up costs no verdict.
             if !has_recovered && can_go_on && self.is_newest_held(VoteKind::Finalize) {
-                self.give_up(&self.kept_up.clone())?;
-                (outcome, has_recovered) = (Outcome::Continued, self.await_recovery(true)?);
+                outcome = self.continue_history()?;
+                has_recovered = self.await_recovery(outcome == Outcome::Continued)?;
             }
             self.summary.outcome = if has_recovered { outcome } else { Outcome::WaitsForEver };
         }

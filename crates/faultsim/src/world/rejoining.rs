@@ -40,11 +40,7 @@ impl World<'_> {
         let mut whole = self.healed.clone();
         whole.retain(|&index| self.losses.has_all_its_votes(index));
         if whole.len() <= spare_in(&self.set) {
-            // Those who wait for their seats need the new file too.
-            self.give_up(&self.kept_up.clone())?;
-            // If nothing was ever final, the command tells them to make a new network.
-            let is_void = self.given_up.is_empty() && self.history.height() == 0;
-            return Ok(if is_void { Outcome::WaitsForEver } else { Outcome::Continued });
+            return self.continue_history();
         }
         for index in whole {
             if !self.is_ready(index) && self.machines[index].serving().is_some() {
@@ -55,6 +51,14 @@ impl World<'_> {
             }
         }
         Ok(Outcome::Trusted)
+    }
+
+    pub(super) fn continue_history(&mut self) -> Result<Outcome> {
+        // Those who wait for their seats need the new file too.
+        self.give_up(&self.kept_up.clone())?;
+        // If nothing was ever final, the command tells them to make a new network.
+        let is_void = self.given_up.is_empty() && self.history.height() == 0;
+        Ok(if is_void { Outcome::WaitsForEver } else { Outcome::Continued })
     }
 
     fn is_ready(&self, index: usize) -> bool {
