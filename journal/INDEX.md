@@ -2,7 +2,7 @@
 
 `python journal/index.py` writes this page.
 
-[api](#api) · [carrier](#carrier) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [protocol](#protocol) · [rules](#rules) · [store](#store) · [testnet](#testnet)
+[api](#api) · [carrier](#carrier) · [checker](#checker) · [ci](#ci) · [cli](#cli) · [docs](#docs) · [execution](#execution) · [faultsim](#faultsim) · [follower](#follower) · [frozen](#frozen) · [ledger](#ledger) · [link](#link) · [node](#node) · [ordering](#ordering) · [pages](#pages) · [planner](#planner) · [process](#process) · [protocol](#protocol) · [rules](#rules) · [store](#store) · [testnet](#testnet)
 
 ## api
 
@@ -72,6 +72,11 @@
 ### Key decisions
 
 - 2027-01-10 [Blocks' data travels in plain parts, through three keepers each](carrying-the-data.md)
+
+### Bugs
+
+- 2027-01-10 [A node asks for parts at its line's pace, and waits for one that is arriving](asking-at-the-lines-pace.md)
+- 2027-01-10 [Bytes that have waited at the door are offered again, and one node spreads them](bytes-that-wait-at-the-door.md)
 
 ### Reviews
 
@@ -145,6 +150,7 @@
 - 2027-01-06 [What operators touch when seats change hands](seat-tools.md)
 - 2027-01-08 [Seats change hands no faster than their newcomers fetch the history](pace-of-seats.md)
 - 2027-01-08 [The roster file](roster-file.md)
+- 2027-01-10 [A validator without its test network](a-validator-without-its-test-network.md)
 - 2027-01-10 [Passing an anchor names the verdicts that it gives up](naming-what-is-given-up.md)
 - 2027-01-10 [One release at a time](one-release-at-a-time.md)
 
@@ -239,6 +245,10 @@
 
 ## docs
 
+### Key decisions
+
+- 2027-01-10 [What left the manual, and where it went](a-shorter-manual.md)
+
 ### Reviews
 
 - 2027-01-08 [A newcomer reads the manual](a-newcomer-reads-the-manual.md)
@@ -246,6 +256,7 @@
 - 2027-01-08 [An outside test of followers, switching and narrow lines](tester-of-followers-and-switching.md)
 - 2027-01-08 [An outside test of resizing, the roster file and the speed work](tester-of-resizing-and-the-roster.md)
 - 2027-01-09 [The 67 leads that 0.5.0 left](leads-after-0.5.0.md)
+- 2027-01-10 [The decisions of 0.7.0](decisions-of-0.7.0.md)
 
 ## execution
 
@@ -305,6 +316,7 @@
 - 2027-01-09 [`check-executor` passed executors that hurt a network](what-check-executor-passed.md)
 - 2027-01-09 [A full worker, or a lane without one, got good blocks rejected](workers-that-blamed-the-block.md)
 - 2027-01-10 [A call's cost is measured in every slice](a-calls-cost-in-every-slice.md)
+- 2027-01-10 [A lane took an early report for a pass, though the log could not take it](an-early-report-that-never-counted.md)
 - 2027-01-10 [Two lanes of one validator each said hello](two-hellos-from-one-validator.md)
 
 ### Reviews
@@ -377,6 +389,7 @@
 - 2027-01-08 [The last sweep of new fault seeds](last-sweep-of-fault-seeds.md)
 - 2027-01-09 [Five causes of late verdicts that stay open](rows-that-stay-late.md)
 - 2027-01-10 [A sweep of new fault seeds for 0.7.0](a-sweep-of-0.7.0.md)
+- 2027-01-10 [The sweep before 0.7.0](the-sweep-before-0.7.0.md)
 
 ### Reviews
 
@@ -517,7 +530,6 @@
 - 2027-01-09 [A checker's timeout got no dispute](timeout-without-a-dispute.md)
 - 2027-01-09 [Few checkers among many validators let a third fill a sample](too-few-checkers.md)
 - 2027-01-10 [A handover gave a silent liar a second window](a-window-for-a-newcomer.md)
-- 2027-01-10 [Seed 565 is late, and one mend failed](seed-565.md)
 
 ### Reviews
 
@@ -648,8 +660,11 @@
 - 2027-01-09 [A node that waited for a release dropped its follower's proof](waiting-node-dropped-a-proof.md)
 - 2027-01-09 [Nodes that went back to the old program could hear no witness](witness-for-the-old-program.md)
 - 2027-01-09 [Testimony passed between releases in one direction only](witnesses-of-another-release.md)
+- 2027-01-10 [A stray node stopped a quorum](a-stray-node-stopped-a-quorum.md)
 - 2027-01-10 [A burst leaves before the loop works on a batch](bursts-before-work.md)
 - 2027-01-10 [An election halted because a voter could not hear the newcomers](newcomers-have-no-detours.md)
+- 2027-01-10 [A wiped node also fetches back undecided blocks, by the rules that held at each verdict](refetching-after-a-wipe.md)
+- 2027-01-10 [Seed 565 was late, since log time lost a trip with each new leader](seed-565.md)
 
 ### Measurements
 
@@ -693,6 +708,7 @@
 - 2027-01-09 [A first start of all validators had no hold](first-start-is-held.md)
 - 2027-01-09 [A first start gave its witness only 3 s](hold-at-a-first-start.md)
 - 2027-01-09 [Witnesses that hold no real certificate](witnesses-of-drafts.md)
+- 2027-01-10 [An era that needs a newcomer loses its first term, and that stays](a-newcomers-first-term.md)
 - 2027-01-10 [Proposals go through validators near the leader](near-helpers.md)
 - 2027-01-10 [Terms of two views](terms-of-two-views.md)
 
@@ -700,6 +716,7 @@
 
 - 2027-01-07 [A validator that was left out of a reset halted the new history](left-out-of-a-reset.md)
 - 2027-01-09 [Censors who win six terms in a row: an attempt that was not kept](leaders-in-turns.md)
+- 2027-01-10 [Contests for leading that ended late](contests-that-ended-late.md)
 - 2027-01-10 [Proposing ahead gained nothing](proposing-ahead.md)
 
 ### Bugs
@@ -741,6 +758,7 @@
 - 2027-01-09 [A late node's handover started the hold again](second-hold.md)
 - 2027-01-09 [A rival's certificate took a node's lock away](unlocked-by-a-rival.md)
 - 2027-01-09 [An upgrade in a hold of 0.5.0 hid the witness](upgraded-in-a-hold.md)
+- 2027-01-10 [A node took back a word that had not proved false](a-word-taken-back-in-vain.md)
 - 2027-01-10 [A second that overtook its vote cost a view](seconds-after-a-hold.md)
 
 ### Measurements
@@ -795,7 +813,9 @@
 - 2027-01-09 [Slow errors and slow starts starved other shards](charging-for-wasted-lane-time.md)
 - 2027-01-10 [Leaders choose windows by their queues](choosing-windows.md)
 - 2027-01-10 [Crews before seats, and what did not help](crews-before-seats.md)
+- 2027-01-10 [Blocks wait at the door while their shard's bytes queue on the lines](lines-at-the-door.md)
 - 2027-01-10 [Relief on busy lanes, and after a heal](relief-on-busy-lanes.md)
+- 2027-01-10 [The first seconds of an overload](the-first-seconds-of-an-overload.md)
 - 2027-01-10 [What the slow lanes do in a dispute](the-slow-lanes-of-a-dispute.md)
 - 2027-01-10 [Shards that keep their usual pace share a backlog](who-bears-a-backlog.md)
 - 2027-01-10 [Work that follows capacity, and why an outage is still slow](work-that-follows-capacity.md)
@@ -804,6 +824,7 @@
 
 - 2027-01-08 [Liars use the rule that spares the lured to get good blocks rejected](a-spared-liar.md)
 - 2027-01-10 [Reserves for a block's stragglers gained nothing on machines](reserves-for-stragglers.md)
+- 2027-01-10 [Waits on full lanes: fewer runs in the simulator, and no gain on machines](waits-on-full-lanes.md)
 
 ### Bugs
 
@@ -825,6 +846,7 @@
 - 2027-01-07 [Load alone got a good block rejected as `unchecked`](unanswered-on-overloaded-lanes.md)
 - 2027-01-09 [Three faults of the planner beside a third that withholds](planning-beside-withholders.md)
 - 2027-01-09 [Shards without data made the others late](seats-that-only-wait-for-data.md)
+- 2027-01-10 [One stuck block put every seat behind the disputes](one-stuck-block.md)
 
 ### Measurements
 
@@ -839,6 +861,12 @@
 - 2027-01-07 [Among four, a quicker processor and a liar got an overlong block accepted](quicker-processor-and-a-liar.md)
 - 2027-01-08 [A block that all find short is rejected if its camps lie too far apart](camps-too-far-apart.md)
 - 2027-01-08 [Planning for classes and bands](planning-for-classes.md)
+
+## process
+
+### Key decisions
+
+- 2027-01-10 [What the erasure code's first use cost, and what else a node's CPU goes into](what-a-first-use-costs.md)
 
 ## protocol
 
@@ -937,6 +965,10 @@
 - 2027-01-09 [What root's `init` left in a service's way](roots-init-again.md)
 - 2027-01-09 [A verdict was served before any folder showed its batch to count](served-before-its-certificate.md)
 
+### Measurements
+
+- 2027-01-10 [Power cuts among 1,023 validators](power-cuts-for-0.7.0.md)
+
 ### Reviews
 
 - 2027-01-07 [Leads on lost data and halts](leads-on-lost-data.md)
@@ -969,6 +1001,8 @@
 - 2027-01-05 [One command on many machines](many-machines.md)
 - 2027-01-07 [A lane's waits outlasted the ledger's deadlines](waits-past-deadlines.md)
 - 2027-01-08 [A load that fed itself](a-load-that-fed-itself.md)
+- 2027-01-10 [A test machine that read short](a-test-machine-that-read-short.md)
+- 2027-01-10 [Forty shards on thin lines](forty-shards-on-thin-lines.md)
 
 ### Measurements
 
