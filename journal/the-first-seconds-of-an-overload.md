@@ -80,6 +80,9 @@ Two other ways were not built. A leader could halve its batch after a failed ter
 On a host with a load of 200 or more, the lab's client saw 19 verdicts a second while the log carried about 56, and later 350 while it caught up. They came in multiples of 32, which is the step of an event stream that has fallen behind.
 I did not find out whether the node's or the client's want of CPU set that pace. On quiet cores the client's count and the log's agreed within 1%, in two runs. So run the lab only on an idle host.
 
+The last runs, of `593b3d03`, were on such a host. At a load of about 300, the lab measured 0.13 short of CPU and 0.30 on thin lines, both with late verdicts, and 0.97 short of lanes. I kept no records of them, so the cause is only likely to be this one.
+As the load fell, two more runs short of CPU gave 0.96 and 1.28.
+
 ## This is not what slows an outage
 
 In `world-outage` among 1,023 real validators, heights took 0.39 s on average, of which failed views were 9 ms. Verdicts were too few all through the cut, and not only at its start.
