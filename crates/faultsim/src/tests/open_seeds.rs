@@ -122,3 +122,14 @@ fn known_issue_k14_seed_41000293_keeps_its_minute() {
 fn known_issue_k15_seed_41100053_keeps_its_minute() {
     assert_never_late(41_100_053, 41_100_053, "a slow first term");
 }
+
+/// Lines fall to 512 kbit/s under blocks of up to 270 kB (`journal/the-sweep-before-0.7.0.md`).
+#[test]
+#[should_panic(expected = "bytes on thin lines held up the log")]
+fn known_issue_k85_seed_844005_keeps_its_minute() {
+    let Err(error) = run_patiently(&Plan::new(844_005).with_data()) else { return };
+    let cause = error.root_cause().to_string();
+    let is_held_up = ["late:", "standstill:"].iter().any(|it| cause.starts_with(it));
+    assert!(!is_held_up, "bytes on thin lines held up the log");
+    panic!("{error:#}");
+}
