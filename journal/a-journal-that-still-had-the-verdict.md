@@ -11,4 +11,4 @@ Date: 2027-01-10 · Kind: bug · Crate: cli · Status: stands
 
 The failed run's folder was not kept, so this is the cause that fits its output. Its node said that it lacked verdicts while the copy did not, because the node had been started once more in between and could prune then.
 
-**The change.** The test waits for 48 heights, and asserts all that it did before.
+**The change.** The test waits for 48 heights, and asserts all that it did before. Four tests in `continuing.rs` had the same wait, and now share it.

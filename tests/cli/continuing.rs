@@ -17,11 +17,6 @@ async fn start(homes: &mut Homes, nodes: impl IntoIterator<Item = usize> + Clone
     }
 }
 
-async fn await_a_flush(homes: &Homes, node: usize) {
-    let archived = homes.client(node).status().await.unwrap().height.next_multiple_of(64) + 16;
-    homes.until(node, async |api| Some(api.status().await.ok()?.height >= archived)).await;
-}
-
 #[tokio::test]
 async fn a_network_that_runs_starts_or_holds_is_not_given_up() {
     let mut homes = Homes::started();
@@ -83,7 +78,7 @@ async fn a_follower_s_verdicts_do_not_make_up_for_those_that_validators_lack() {
     let follow =
         format!("follow --data f --api {} --upstream {}", homes.address(9), homes.address(0));
     let _follower = homes.start_other(9, &follow);
-    await_a_flush(&homes, 0).await;
+    homes.await_pruning(0).await;
     (1..4).for_each(|node| homes.kill(node));
     homes.until(0, async |api| Some(api.status().await.ok()?.node.final_age_us > 10_000_000)).await;
     // The node has yet to notice, so its own word must not count either.
@@ -151,9 +146,9 @@ async fn nodes_whose_moves_were_lost_go_on_once_the_genesis_file_has_their_addre
 async fn a_folder_that_is_set_aside_gives_back_the_verdicts_up_to_the_anchor() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    await_a_flush(&homes, 0).await;
+    homes.await_pruning(0).await;
     homes.kill(0);
-    await_a_flush(&homes, 3).await;
+    homes.await_pruning(3).await;
     (1..4).for_each(|node| homes.kill(node));
     homes.shell("rm -r [12]/data 0/data/verdicts");
     let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next.json";
@@ -370,7 +365,7 @@ async fn known_issue_k28_a_command_that_begins_after_the_seat_has_gone_is_sent_t
 async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    await_a_flush(&homes, 0).await;
+    homes.await_pruning(0).await;
     homes.shell("mkdir short; cp 0/data/journal-? short");
     homes.decide(2).await;
     (0..4).for_each(|node| homes.kill(node));
@@ -384,7 +379,7 @@ async fn a_survivor_whose_journal_has_lost_what_it_served_takes_its_own_file() {
     homes.serve(1).await;
 
     // Until the next verdict the old note stays, though the journal no longer has the anchor.
-    await_a_flush(&homes, 0).await;
+    homes.await_pruning(0).await;
     homes.kill(0);
     homes.shell("cp short/last-final 0/data");
     start(&mut homes, [0]).await;
@@ -397,7 +392,7 @@ async fn a_survivor_whose_archive_is_past_its_journal_follows_the_new_history() 
     homes.decide(1).await;
     homes.shell("mkdir short; cp 0/data/journal-? short");
     homes.decide(2).await;
-    await_a_flush(&homes, 0).await;
+    homes.await_pruning(0).await;
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("cp short/* 0/data; rm -r [123]/data [123]/*.signed*");
     let forced = "genesis --continue genesis.json --data 0/data --accept-loss --out next";

@@ -207,9 +207,7 @@ async fn a_witness_keeps_what_it_had_only_notarized_and_no_other_folder_passes_f
 async fn no_network_is_continued_unawares_from_a_folder_that_has_lost_verdicts() {
     let mut homes = Homes::started();
     homes.decide(1).await;
-    // Until it is pruned, the journal still gives the verdict. A leader puts that off for 32 heights.
-    let archived = homes.client(0).status().await.unwrap().height.next_multiple_of(64) + 48;
-    homes.until(0, async |api| Some(api.status().await.ok()?.height >= archived)).await;
+    homes.await_pruning(0).await;
     (0..4).for_each(|node| homes.kill(node));
     homes.shell("cp -r 0/data cut; : > cut/verdicts");
     let continued = "genesis --continue genesis.json --data cut --out";

@@ -108,6 +108,12 @@ impl Homes {
         }
     }
 
+    /// Until then the node's journal still gives its verdicts. A leader puts that off for 32 heights.
+    pub async fn await_pruning(&self, node: usize) {
+        let pruned = self.client(node).status().await.unwrap().height.next_multiple_of(64) + 48;
+        self.until(node, async |api| Some(api.status().await.ok()?.height >= pruned)).await;
+    }
+
     pub fn trust(&mut self, node: usize) {
         self.kill(node);
         self.folder.says(&format!("trust {}", self.flags(node)), 0, "counts as intact");
