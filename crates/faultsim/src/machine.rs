@@ -57,6 +57,8 @@ pub struct Machine {
     pub slow_syncs: (Millis, Millis),
     pub slow_fetching_until: Millis,
     pub has_lost_folder: bool,
+    /// As it was just before the last such loss.
+    pub lost_drive: Option<Drive>,
     /// Whether it has gone back to an image from before its first vote.
     has_begun_again: bool,
     /// Whether a bit has ever flipped on its drive.
@@ -118,6 +120,7 @@ impl Machine {
             slow_syncs,
             slow_fetching_until: 0,
             has_lost_folder: false,
+            lost_drive: None,
             has_begun_again: false,
             has_rotted: false,
             verdicts_have_rotted: false,
@@ -480,6 +483,9 @@ impl Machine {
     fn crash(&mut self, drive: Drive, now: Millis) -> Aftermath {
         let (_, Crash { aftermath, down_for, .. }) = self.doom.take().expect("a crash was due");
         tracing::info!(?aftermath, down_for, "crashed");
+        if aftermath.loses_folder() {
+            self.lost_drive = Some(drive.copy());
+        }
         self.drive = match aftermath {
             Aftermath::Kill => drive,
             Aftermath::PowerCut => drive.after_power_cut(self.rng.random()),

@@ -94,8 +94,13 @@ impl World<'_> {
             let is_successors = self.keys.is_newcomers(succession.current(), seat);
             let drive =
                 machine.successors_drive().filter(|_| is_successors).unwrap_or(&machine.drive);
-            let held = Holdings::of(drive, self.keys.network(), &last.header);
-            keepers += usize::from(held.has_last_batch || machine.host.may_forget);
+            let holdings = |drive| Holdings::of(drive, self.keys.network(), &last.header);
+            let held = holdings(drive);
+            // A fault may take the folder between its word and the finalization, and no voter can know.
+            let lost = machine.lost_drive.as_ref().filter(|_| std::ptr::eq(drive, &machine.drive));
+            let has_kept =
+                held.has_last_batch || lost.is_some_and(|it| holdings(it).has_last_batch);
+            keepers += usize::from(has_kept || machine.host.may_forget);
             if held.has_every_verdict || machine.host.may_forget {
                 self.reach.has_fetched(seat);
             }
