@@ -38,3 +38,21 @@ Our first guess was the test's producer, which ignored `lacks_bytes` and doubled
 A node that takes a block spreads its parts to their keepers, who drop them after 30 s unless the block is open. A block that waited at the door for longer was logged when only the first node had its bytes, and no log or hint names that node.
 Each runner then sought one holder among 1,023, with about 500 messages for each of its 136 searches, at a limit of 300 a second. That takes minutes. No test had more than 150 validators and a backlog of over 30 s together.
 Since `473c5a08` that node spreads the bytes again when the block is logged.
+
+## The release, at `883c6a98`
+
+**A first try gave no answer.** The cuts were the same, on seed 9703, and the network gave 250 verdicts a second within 15 s of losing the third. But a first host that rejoins offers all blocks whose verdicts it has not yet seen again, and during the hold it can see none.
+With 28,000 of them it ran out of its 20,000 files, and stopped the run. A run that ends deletes its data folders, so the 22,287 verdicts that the eyewitness had seen could not be asked for. We started the validators by hand before we noticed that. The test's client still has that fault.
+
+So the second try, on seed 9704, cut earlier: the third at 12 s for 8 s, and all at 44 s for 7 s. The load ended at 100 s.
+
+| | |
+|---|---|
+| Verdicts that the eyewitness saw before the restart | 10,272, and no two sightings differ |
+| Nodes that served all of them within a minute of the hold's end | 59 of 60. One gave no page for 30 s, and about 20 of the 1,023 were then behind |
+| Accepted blocks whose data came back with the signed root | All 10,267; 187 needed a second or third node |
+| The run's own audit, which compared all 1,023 nodes at the end | 24,975 of 24,975 verdicts. P1 to P4, P6 and P7 held |
+| The last verdict | 123 s after the heal. **P5 broke for 8,535 blocks** |
+
+**Nothing was lost, and the backlog now ends, but late** (K86). Its 14,000 blocks went at 115 a second on average. From 140 to 180 s only the 25 hot shards had blocks left, and they got about two verdicts a second each.
+A block then had 67 entries for 34 runs, so many validators still said that they lacked the data. We kept no metrics of that time, and have not found why. The hosts were 52% busy at the median, and 88% at the most.

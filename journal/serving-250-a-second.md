@@ -35,4 +35,4 @@ long history without disputes, and each request is bounded. We meant to read by 
 In `world-storm` among 1,023 validators on 120 machines, a validator sent 5.4 Mbit/s at the median and 7.2 at most, over the run at `8d0c64c8`. At `8fa6c1a0` that was 5.2 and 9.0. So the goal of 25 holds on average.
 It does not hold for bursts: the runs' peaks for a relay were 34 and 57 Mbit/s. In the first run 98% of the bytes were proposals.
 
-Streams of events were not timed again. [The docs](../docs/performance.md#streams-after-an-outage) have their figures at this rate.
+Streams of events were not timed again. [The docs](figures-of-the-pre-releases.md#streams-after-an-outage) have their figures at this rate.
