@@ -96,6 +96,47 @@ Five failures of that day were of tests or checks that a change had outdated.
 | K14's test | That one seed stays late |
 | `lints` | It stopped at a stale index of the journal, and so never ran Clippy |
 
+## Where the time goes in 0.7.0
+
+Runs had taken 22 to 23 minutes, and we blamed the schedule: checks on a real clock wait for every build, and then take turns. **That guess was wrong.** `883c6a98` took 17.4 minutes on warm libraries, with the same schedule, and `/proc/stat` showed no idle core from its first seconds to its last. 44 of its 45 jobs passed, and [the other's test was wrong](a-journal-that-still-had-the-verdict.md).
+
+| Part | CPU | Ended at |
+|---|---|---|
+| Builds | 6,650 s | 351 s |
+| Checks on a real clock | 5,000 s | 712 s |
+| `unit-tests`, `virtual-tests` | 4,010 s | 830 s |
+| `fault-seeds` | 9,360 s | 1,045 s |
+| All else | 1,580 s | 728 s |
+| **Sum** | **26,600 s** | |
+
+That sum is 13.9 minutes of 32 cores. The rest of the host went to other work, such as the runs on two cores below, and to the kernel. So the quarter of an hour is within reach of an idle host, but **this run missed it.** Only less CPU can shorten it further, and we found little to take.
+
+| Option | Result, on a full host | Choice |
+|---|---|---|
+| `opt-level = 3` for the seeds | Six seeds took 16.9 s for 18.4, and six others 9.1 s for 8.4. Its build took 900 s | No gain |
+| Tuning glibc's allocator | Four seeds took 15.5 and 15.6 s, for 15.0 and 15.7 | No gain |
+| Preloading mimalloc | 4 to 12% less in six pairs over three ranges, so about 25 s of a run | Not worth a further library in every run |
+| Sharing the hash to the curve, or checks of entries, among a seed's nodes | They are 6% and 3% of a seed. BLS is about 40%, and no function of ours has 3% | Not built |
+| Leaving `frozen` unoptimized in the four builds that hardly run it | It takes about 80 s in each | Not built, since that is 1% |
+
+**The quick tier** takes 2,030 s of CPU when nothing needs building, and its longest test takes 68 s. So an idle host should need about two minutes, and the build after a change comes on top. Its one timed run took 485 s beside other work, which left it four cores.
+
+## On two cores
+
+We installed from a `file://` URL with `cargo install --locked --git`, and ran the README's two commands under `taskset`. Other work shared those cores for much of the time.
+
+| Step | Commit | Time | CPU | Result |
+|---|---|---|---|---|
+| The install, with nothing built | `2a8ee064` | 17.5 min | 23 min | It works |
+| `lattice run` | `2a8ee064` | 44 s | 29 s | All 24 verdicts, and every promise held |
+| `cargo run --release -- run`, with the libraries built | `bc453703` | 22 min | 19 min | The same |
+| The install again, with the libraries built | `91eeb01a` | 12.5 min | 19 min | Its `lattice run` took 40 s, and every promise held |
+| Building the tests | `2a8ee064` | 35 min | 47 min | |
+| The tests of the command and of networks | `2a8ee064` | 58 min | | All 302 passed. Most of them sleep, two at a time |
+
+The other crates' tests on a real clock passed on two further cores. We stopped before the simulations, which need 4,000 s of CPU, so the whole of `cargo test --workspace` would take about two hours.
+An install that reused another commit's target folder finished in 3 s, and gave the old program under the new commit's name. So a repeat must clean the workspace's crates first.
+
 ## One launcher in each language
 
 In Python, `lab/nodes.py` now starts all networks of `lattice node`, with those of `lab.aged` and of `checker-load`, which was a shell script. Running `lab.aged newcomer` for that showed that it had hung since files without signing records must all answer.

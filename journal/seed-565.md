@@ -47,9 +47,9 @@ None of these has been reviewed.
 ## A fork that was not reported
 
 In CI on `9d21bb25`, `a_file_that_goes_on_from_a_fork_refuses_the_other_sides_proofs` failed. Its node came back at height 160, beside three that had begun anew, and for 300 s it only said that finality had stalled. It had passed on `ed01a387`, and the node reported the fork in all of 14 further runs, each of which took 185 s.
-Only that node's log was kept, so we do not know whether the others had reached its height. It is K84, and has no test that is expected to fail.
+Only that node's log was kept, so we do not know whether the others had reached its height. It was K84, and [is mended](a-stray-node-stopped-a-quorum.md).
 
 ## A timed test at its limit
 
 In CI on `5413e0b9`, only `blocks_of_both_workloads_take_their_planned_time_at_any_share` failed. At a CPU share of 0.001 it read a block of 2 s as 1.84 s, where it demands 1.85. It had passed in the two runs before.
-It then failed 3 times in 10 on a full host, and once in 6 on an idle one. So at that share the test machine reads about 7% short, just at the limit. We do not know since when, and left the test as it is.
+It then failed 3 times in 10 on a full host, and once in 6 on an idle one. So at that share the test machine reads about 7% short, just at the limit. We do not know since when, and left the test as it is. The machine [is mended since](a-test-machine-that-read-short.md).
