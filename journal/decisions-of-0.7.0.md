@@ -2,7 +2,7 @@
 
 Date: 2027-01-10 · Kind: review · Crate: docs · Status: stands
 
-This page leads from each key decision of the release to its entry, and to the patches of the designs that lost. The last column says how far the change was measured *alone*. Where it says that options were argued, only the chosen one was built, so there is no patch.
+This page leads from each key decision of the release to its entry, and to the patches of the designs that lost. The last column says how far the change was measured *alone*. Where it says that options were argued, only the chosen one was built, so there is no patch. [what-0.7.0-cost](what-0.7.0-cost.md) measures all of them together.
 
 The working notes on sheets, windows, early reports, the pace, near helpers and the budget for upkeep were lost. Those entries were written afterwards, and say where each figure is from.
 
@@ -22,7 +22,7 @@ These mend wrong answers, so their measure is whether the fault still shows. Unl
 | Only what the certified root proves is served | [serving-what-the-root-proves](serving-what-the-root-proves.md), [receipts-only-on-a-proof](receipts-only-on-a-proof.md), [going-on-past-lost-hashes](going-on-past-lost-hashes.md), [a-rivals-backup](a-rivals-backup.md) | Real runs beside 0.6.0. A read's cost was timed alone, three times |
 | A flood delays a hold, and hides no witness | [strangers-wait-in-turn](strangers-wait-in-turn.md) | A real run beside 0.6.0 |
 | An election is one handover | [an-election-is-one-handover](an-election-is-one-handover.md), [leavers-that-vanish](leavers-that-vanish.md), [newcomers-have-no-detours](newcomers-have-no-detours.md) | One real run of 18 validators, and 98 seeds. Never run among 900 |
-| A newcomer votes in its era's first term | [a-newcomers-first-term](a-newcomers-first-term.md) | Alone, on three real seeds and a busy host. Two further options are [a patch](a-newcomers-first-term.patch) |
+| A newcomer still sits out its era's first term | [a-newcomers-first-term](a-newcomers-first-term.md) | Voting at once gained 3 s on three real seeds, and was undone for P2's sake. All three options are [a patch](a-newcomers-first-term.patch) |
 
 ## No wrong verdict from data, probes or executors
 
@@ -96,6 +96,7 @@ A block's account also gained its votes by kind, in `df58854c`. That had no riva
 | A term has two views | [terms-of-two-views](terms-of-two-views.md) | Argued | Three lengths, on one simulated seed each |
 | One budget bounds the answer to silence | [a-budget-for-upkeep](a-budget-for-upkeep.md) | None kept | As a whole, in four real runs among 900. Its parts never |
 | The door follows what the log carries | [a-backlog-that-costs-nothing](a-backlog-that-costs-nothing.md), [overload-on-thin-lines](overload-on-thin-lines.md) | [A second limiter](overload-on-thin-lines.patch) | Three changes together, in three real pairs. Alone only in single runs on a busy host |
+| The door sets no limit before a height has been slow | [the-first-seconds-of-an-overload](the-first-seconds-of-an-overload.md) | [A window on owed answers](the-first-seconds-of-an-overload.patch) | Simulated, and in three real pairs |
 | Busy shards share a backlog oldest first | [who-bears-a-backlog](who-bears-a-backlog.md) | [One clock](who-bears-a-backlog.patch) | Only simulated, on four new seeds |
 
 ## Chains
