@@ -573,3 +573,139 @@ In the outage the median wait jumps to 5 or 6 s in the cut's first five seconds,
 
 **The question.** The goals are for hosts that are under 60% busy, and no run has had that. What do `world-storm`, `world-outage` and `large-site-cut` take on such hosts, and does the release [survive the power cuts](power-cuts-for-0.7.0.md) without the collapse?
 The same machines lose the most time in each run. So we borrow 150, load them all for 15 s, give back the 30 that lost the most, and only then run anything.
+
+**The choice of machines did not work.** Under that load the median machine lost 14% of its time, and the worst that we kept lost 30%. These are single runs at `883c6a98`. P1 to P7 held in all three.
+
+| Scenario and seed | Disputed / undisputed p99, s | Goal | Hosts, % busy: median, busiest | Hosts over 60% | Runs a block | Bad blocks punished |
+|---|---|---|---|---|---|---|
+| `world-storm`, 9701 | 4.7 / **4.8** | 5 / 2.5 | 35, 90 | 8 | 46.6 | 26 of 26 |
+| `world-outage`, 9702 | **14.4 / 15.2** | 8 / 6 | 40, 79 | 13 | 55.5 | 40 of 40 |
+| `large-site-cut` for 150 s, 9705 | **17.2 / 11.5** | 14 / 10 | 22, 61 | 2 | 50.9 | **42 of 43** |
+
+Both `world` runs are the worst of the last five of each. We cannot tell whether the machines, the seeds or the last mends made them so.
+The storm's slowest blocks all came in its first 15 s. From then on, the p99 of each 5 s was 2.5 to 3.1 s. We do not know why one bad block went unpunished, since that run's records were copied while they were being written.
+A mistake also cost ten minutes of these machines: we started the runs while the power cut's first host still held its port, and did not look.
+
+### The storm
+
+Disputed blocks, 40 traced: waits of 2.83 / 4.70 s, limits of 0.76 / 2.08 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.47 / 1.22 | 0.53 / 1.30 | 1.14 / 6.78 |
+| It is asked to run it | 990 | 0.83 / 1.69 | 0.90 / 1.76 | 1.53 / 6.78 |
+| It has the data | 990 | 0.98 / 1.84 | 1.11 / 1.97 | 1.73 / 6.98 |
+| A lane begins | 989 | 0.99 / 1.85 | 1.12 / 2.11 | 2.34 / 7.11 |
+| The lane answers | 968 | 1.35 / 2.66 | 1.75 / 3.67 | 2.93 / 7.22 |
+| It sees its answer in the log | 178 | 1.71 / 2.91 | 2.01 / 3.27 | 2.21 / 3.50 |
+| It sees the class | 993 | 1.72 / 3.26 | 1.79 / 3.34 | 2.50 / 6.78 |
+| It sees the dispute | 993 | 1.72 / 3.26 | 1.79 / 3.34 | 2.50 / 6.78 |
+| It reports | 968 | 1.36 / 2.74 | 1.78 / 3.74 | 3.05 / 7.22 |
+| It sees its report in the log | 665 | 1.87 / 3.26 | 2.23 / 3.65 | 2.39 / 3.99 |
+| It sees the verdict in the log | 993 | 2.59 / 4.22 | 2.62 / 4.30 | 3.19 / 7.80 |
+| The client has the verdict | | | | 2.83 / 4.70 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.51 | 0.53 |
+| Waiting to be asked | 0.39 | 0.41 |
+| Fetching data | 0.15 | 0.18 |
+| Waiting for a lane | 0.01 | 0.06 |
+| Running, or sharing its lane | 0.41 | 0.89 |
+| Waiting to be allowed to report, or running on | 0.04 | 0.06 |
+| Done, and waiting for others | 0.43 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.96 | 1.77 |
+
+Undisputed blocks, 198 traced: waits of 1.99 / 5.16 s, limits of 0.68 / 1.10 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 993 | 0.47 / 2.12 | 0.54 / 2.25 | 1.21 / 6.86 |
+| It is asked to run it | 45 | 0.47 / 2.13 | 0.58 / 2.53 | 0.86 / 4.08 |
+| It has the data | 45 | 0.64 / 2.30 | 0.77 / 2.65 | 1.05 / 4.30 |
+| A lane begins | 44 | 0.65 / 2.57 | 0.84 / 3.28 | 1.11 / 4.82 |
+| The lane answers | 44 | 0.73 / 2.66 | 0.99 / 3.44 | 1.34 / 4.91 |
+| It sees its answer in the log | 35 | 1.16 / 3.20 | 1.32 / 4.13 | 1.37 / 4.17 |
+| It sees the verdict in the log | 993 | 1.64 / 4.65 | 1.72 / 4.72 | 2.32 / 17.72 |
+| The client has the verdict | | | | 1.99 / 5.16 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 0.53 | 0.56 |
+| Waiting to be asked | 0.02 | 0.16 |
+| Fetching data | 0.15 | 0.19 |
+| Waiting for a lane | 0.03 | 0.14 |
+| Running, or sharing its lane | 0.09 | 0.20 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 0.28 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.88 | 1.42 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 48.2 | 64.6 | 78.8 |
+| A core, beside the lanes | 16.3 | 19.4 | 36.8 |
+| The uplink sending | 3.2 | 5.5 | 8.0 |
+| The disk syncing | 2.7 | 6.4 | 17.1 |
+
+### The outage
+
+Disputed blocks, 71 traced: waits of 9.14 / 14.38 s, limits of 0.75 / 2.09 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 748 | 4.54 / 9.88 | 4.89 / 12.95 | 5.30 / 19.29 |
+| It is asked to run it | 747 | 5.47 / 11.20 | 5.68 / 12.95 | 6.87 / 19.30 |
+| It has the data | 747 | 5.65 / 11.36 | 5.86 / 13.03 | 7.09 / 19.36 |
+| A lane begins | 745 | 5.82 / 11.38 | 6.09 / 13.06 | 8.03 / 19.36 |
+| The lane answers | 744 | 6.55 / 11.50 | 7.17 / 13.02 | 9.01 / 19.82 |
+| It sees its answer in the log | 434 | 7.08 / 12.28 | 7.71 / 12.89 | 8.04 / 13.40 |
+| It sees the class | 748 | 7.59 / 12.87 | 7.69 / 12.99 | 8.21 / 20.31 |
+| It sees the dispute | 748 | 7.59 / 12.87 | 7.69 / 12.99 | 8.21 / 20.31 |
+| It reports | 744 | 6.68 / 11.57 | 7.23 / 13.31 | 9.01 / 19.82 |
+| It sees its report in the log | 662 | 7.71 / 12.88 | 7.93 / 13.50 | 8.37 / 13.91 |
+| It sees the verdict in the log | 748 | 8.65 / 14.06 | 8.92 / 50.34 | 9.70 / 57.33 |
+| The client has the verdict | | | | 9.14 / 14.38 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 4.50 | 4.61 |
+| Waiting to be asked | 0.68 | 0.90 |
+| Fetching data | 0.16 | 0.18 |
+| Waiting for a lane | 0.13 | 0.32 |
+| Running, or sharing its lane | 0.49 | 0.84 |
+| Waiting to be allowed to report, or running on | 0.07 | 0.20 |
+| Done, and waiting for others | 0.66 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 1.07 | 1.69 |
+
+Undisputed blocks, 184 traced: waits of 9.97 / 16.78 s, limits of 0.68 / 1.15 s.
+
+| A machine's step, s from submission | Machines | Half | 90% | The last |
+|---|---|---|---|---|
+| It sees the block in the log | 992 | 4.46 / 14.66 | 4.57 / 14.78 | 5.03 / 21.45 |
+| It is asked to run it | 57 | 4.66 / 14.70 | 5.79 / 15.82 | 6.65 / 21.25 |
+| It has the data | 57 | 4.81 / 14.88 | 5.91 / 16.06 | 6.86 / 21.29 |
+| A lane begins | 52 | 5.48 / 13.62 | 7.86 / 16.21 | 9.00 / 21.29 |
+| The lane answers | 52 | 5.55 / 13.80 | 8.21 / 16.25 | 9.24 / 21.67 |
+| It sees its answer in the log | 47 | 6.77 / 15.68 | 8.55 / 15.89 | 9.25 / 16.17 |
+| It sees the verdict in the log | 992 | 9.47 / 16.45 | 10.18 / 49.64 | 10.79 / 56.63 |
+| The client has the verdict | | | | 9.97 / 16.78 |
+
+| A machine's mean time, s | All, until 90% had answered | The last tenth, until theirs |
+|---|---|---|
+| Waiting for the log to bring the block | 4.98 | 5.23 |
+| Waiting to be asked | 0.15 | 0.40 |
+| Fetching data | 0.16 | 0.18 |
+| Waiting for a lane | 0.72 | 1.83 |
+| Running, or sharing its lane | 0.12 | 0.23 |
+| Waiting to be allowed to report, or running on | 0.00 | 0.00 |
+| Done, and waiting for others | 1.27 | 0.00 |
+| Their median slowness, where 1 is the median machine's | 0.99 | 1.53 |
+
+| Busy, % of the run | The mean machine | The 90th percentile | The busiest |
+|---|---|---|---|
+| Lanes running blocks | 52.8 | 82.3 | 88.7 |
+| A core, beside the lanes | 20.0 | 25.3 | 41.7 |
+| The uplink sending | 3.2 | 5.8 | 9.2 |
+| The disk syncing | 1.9 | 3.8 | 9.1 |
+
+Most of the outage's wait is now at the door, which holds back what the surviving lanes cannot carry. [A fluid model](waits-on-full-lanes.md) gives those lanes 265 blocks a second at 44 runs a block, and 229 at 51.
