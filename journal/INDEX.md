@@ -105,6 +105,7 @@
 
 - 2027-01-08 [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - 2027-01-09 [Review of both audits' changes in 0.5.0](review-of-the-audits-for-0.5.0.md)
+- 2027-01-10 [The outside check of 0.7.0](outside-check-of-0.7.0.md)
 
 ## ci
 
@@ -139,6 +140,7 @@
 - 2027-01-09 [Review of the tests and checks that changed in 0.6.0](review-of-the-checks-for-0.6.0.md)
 - 2027-01-09 [Second review of the tests and checks that changed in 0.6.0](second-review-of-the-checks-for-0.6.0.md)
 - 2027-01-09 [Third review of the tests and checks that changed in 0.6.0](third-review-of-the-checks-for-0.6.0.md)
+- 2027-01-10 [The checks that changed between 0.6.0 and 0.7.0](checks-that-changed-in-0.7.0.md)
 - 2027-01-10 [A review of the checks that changed for 0.7.0](review-of-the-checks-for-0.7.0.md)
 - 2027-01-10 [A second review of the checks that changed for 0.7.0](second-review-of-the-checks-for-0.7.0.md)
 - 2027-01-10 [A third review of the checks that changed for 0.7.0](third-review-of-the-checks-for-0.7.0.md)
@@ -208,6 +210,7 @@
 - 2027-01-09 [The signing record's volume filled with no warning](the-record-s-volume.md)
 - 2027-01-09 [`pending --wait` timed out on a leaver's node](waiting-on-a-leavers-node.md)
 - 2027-01-09 [`--accept-loss` turned off every check](what-accept-loss-accepts.md)
+- 2027-01-10 [A journal that still had the verdict](a-journal-that-still-had-the-verdict.md)
 - 2027-01-10 [A key that inherits a reader from its folder](inherited-acl.md)
 
 ### Replaced since
@@ -1023,6 +1026,7 @@
 - 2027-01-09 [The last runs before 0.6.0](last-runs-for-0.6.0.md)
 - 2027-01-09 [What the fixes of 0.6.0 cost on 900 processes](what-0.6.0-cost.md)
 - 2027-01-10 [The floor of a dispute's wait](the-floor-of-a-dispute.md)
+- 2027-01-10 [What 0.7.0 gained and cost on one host](what-0.7.0-cost.md)
 - 2027-01-10 [Where the time goes at full size](where-the-time-goes.md)
 
 ### Replaced since
@@ -1031,3 +1035,4 @@
 - 2027-01-06 [Figures of protocol 1](protocol-1-figures.md)
 - 2027-01-06 [Sweeps of protocol 2](protocol-2-sweeps.md)
 - 2027-01-06 [The waits of 0.2.0 on 900 processes](protocol-2-waits.md)
+- 2027-01-10 [Figures of 0.5.0, 0.6.0 and the pre-releases of 0.7.0](figures-of-the-pre-releases.md)

@@ -5,7 +5,7 @@ Date: 2027-01-10 · Kind: review · Crate: checker · Status: stands
 A tester (a model that wrote none of the code) recorded what clients sent to real nodes and got back while those nodes failed, and checked the record against the promises.
 It began on `2a8ee064`, found four bugs in carried data, and repeated the check with new seeds on `883c6a98`, after their mends.
 
-**On `883c6a98` no verdict or kept byte was lost, and no answer was wrong. But the run at 200 blocks a second missed the minute,** on a host that the nodes themselves overloaded. So P5 is not shown at that rate for this commit.
+**On `883c6a98` no verdict or kept byte was lost, and no answer was wrong. But the run at 200 blocks a second missed the minute,** on a host that the nodes themselves overloaded. One later run on an idle host kept it. That had another seed, so it does not explain the miss.
 
 ## The promises, and how each was checked
 
@@ -55,12 +55,13 @@ Before that, 21 smaller runs on `2a8ee064`, `3717ee09` and `334a9b03` had 33,000
 | `2a8ee064`, for 60 s | Full of builds | 7,338 of about 12,000 when the client gave up | 70 and 241 s |
 | `3717ee09` | A build had 11 cores when we looked | All | 18 and 52 s |
 | `883c6a98`, on another seed | Other work was to pause, and the load was 22 before it | All | 17 and 114 s |
+| `883c6a98`, on seed 776, run afterwards by an author with the tester's script | Idle but for one simulation's tests | All 24,190, and no promise broke | 3.6 and 32 s |
 
-A still earlier try is left out, since the client itself fell behind. In the last two runs the network delivered about 110 blocks a second during the faults, and 210 to 230 at best. The late blocks waited at the door, and were then open for about 3 s.
-The load rose to 340, so we take it that the nodes lacked the spare CPU that P5 assumes. We did not record the host's idle time in that run.
+A still earlier try is left out, since the client itself fell behind. In the second and third runs the network delivered about 110 blocks a second during the faults, and 210 to 230 at best. The late blocks waited at the door, and were then open for about 3 s.
+The load rose to 340, so we take it that the nodes lacked the spare CPU that P5 assumes. We did not record the host's idle time in the third.
 The client had at most 4,000 submissions under way, and a wait counts from the first of a block's, so these waits may be too short.
 
-The last run was behind even before its first fault, and the one before was not. So we looked for a regression between those commits, and **could not decide**.
+The third run was behind even before its first fault, and the one before was not. So we looked for a regression between those commits, and **could not decide**.
 
 - Among 100 on a busy host, both collapsed: the longest waits were 181 s for the older and 70 s for the newer.
 - Among 40 at 60 blocks a second, side by side and twice, a verdict cost 96 and 68 ms of CPU on the older, and 100 and 69 ms on the newer. They delivered as much. The longest waits were 8.8 and 1.9 s, against 15.5 and 4.1 s.
