@@ -98,6 +98,22 @@ lattice run steady --duration 70s --seed 9601 --cpu-share 0.01 --out run
 
 Each run had 467 blocks and five disputes, and punished its four bad blocks. The first version slashed one honest validator in one run. Disputes are nine times as quick now, on under half the lanes' CPU, but with three more cores beside them and nearly twice the memory.
 
+## Carrying data, before and after the last mends
+
+`python -m lab.carrying LATTICE FOLDER --only steady --only dispute` ran on seeds 9801 to 9803, alternately. All audits passed. Times are in seconds.
+
+| Pair | Commit | Fetch of 1 MB, median | Its p99 | A verdict's p99 | Longest fetch of 5 MB | Host wait |
+|---|---|---|---|---|---|---|
+| 1 | `2a8ee064` | 4.1 | 12.0 | 23.1 | 2.35 | 15 |
+| | `883c6a98` | 0.75 | 2.6 | 5.8 | 2.78 | 26 |
+| 2 | `2a8ee064` | 0.54 | 2.8 | 6.8 | 2.16 | 2 |
+| | `883c6a98` | 1.16 | 4.6 | 6.9 | 2.19 | 8 |
+| 3 | `2a8ee064` | 9.7 | 23.3 | 39.7 | 4.02 | 967 |
+| | `883c6a98` | 3.6 | 10.4 | 23.8 | 3.69 | 667 |
+
+The mends help in the two pairs in which the old program fell behind, and **cost time in the quietest pair**. No run comes near the goal of 0.4 s, or the 0.9 s that an earlier build once took.
+With 1 MB blocks the busiest uplink carried 1.41 to 1.49 times the mean, against 1.46 to 1.75 before. In the dispute it carried 2.26 to 2.80 times, against 1.98 to 2.09.
+
 ## What the figures do not show
 
 - **A dispute's true p99.** With under 100 disputes it is the single slowest.
