@@ -138,6 +138,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has only {{ $value | humanize }}B free"
 
+      - alert: LatticeFewInodes
+        expr: lattice_disk_free_inodes < lattice_disk_reserve_inodes
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has only {{ $value }} inodes free"
+
       - alert: LatticeDiskFilling
         expr: predict_linear(lattice_disk_free_bytes[6h], 7 * 86400) < 0
         for: 6h

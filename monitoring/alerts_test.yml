@@ -249,6 +249,21 @@ tests:
           - exp_labels: {job: lattice, instance: a, severity: critical}
             exp_annotations: {summary: The disk of a has only 4GB free}
 
+  # Small blocks take a disk's inodes.
+  - interval: 1m
+    input_series:
+      - series: 'lattice_disk_free_inodes{job="lattice", instance="a"}'
+        values: 90000x10 9000x10
+      - series: 'lattice_disk_reserve_inodes{job="lattice", instance="a"}'
+        values: 20000x20
+    alert_rule_test:
+      - {alertname: LatticeFewInodes, eval_time: 10m}
+      - alertname: LatticeFewInodes
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: lattice, instance: a, severity: critical}
+            exp_annotations: {summary: The disk of a has only 9000 inodes free}
+
   # Two nodes see the same slow shard.
   - interval: 1m
     input_series:

@@ -127,15 +127,17 @@ impl Totals {
 
 /// Those that mean the same on a follower.
 #[rustfmt::skip]
-pub fn common_readings(status: &Status) -> [Reading; 8] {
+pub fn common_readings(status: &Status) -> [Reading; 10] {
     let Status { disk, node, process, .. } = status;
     [
         ("lattice_era", "Handovers of seats, keys, shards, stakes or rules since the genesis.", whole(status.era)),
         ("lattice_forked", "1 if the node holds certificates of a rival history.", whole(status.fork.is_some().into())),
         ("lattice_damaged", "1 while damage in the data folder awaits repair.", whole(status.damage.is_some().into())),
         ("lattice_damage_found_total", "Times that damage was found in the data folder.", whole(node.damage_found)),
-        ("lattice_disk_free_bytes", "Free space for the data folder.", disk.and_then(|it| whole(it.free_bytes))),
+        ("lattice_disk_free_bytes", "Free space for the data folder, or on another of the node's disks if only that is short.", disk.and_then(|it| whole(it.free_bytes))),
         ("lattice_disk_reserve_bytes", "The free space below which the node warns.", disk.and_then(|it| whole(it.reserve_bytes))),
+        ("lattice_disk_free_inodes", "How many more files that disk can hold.", disk.and_then(|it| whole(it.inodes?.free))),
+        ("lattice_disk_reserve_inodes", "The free inodes below which the node warns.", disk.and_then(|it| whole(it.inodes?.reserve))),
         ("lattice_log_lines_dropped_total", "Lines that standard error did not take.", whole(process.log_lines_dropped)),
         ("lattice_peak_resident_bytes", "The most memory that the process has held.", whole(process.peak_rss_bytes)),
     ]

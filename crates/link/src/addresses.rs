@@ -16,7 +16,7 @@ use tokio::{
 };
 
 /// A look-up takes a thread, so only this many run at once, apart from slow ones.
-const AT_ONCE: usize = 4;
+pub const AT_ONCE: usize = 4;
 /// With those, under the usual limit on open files. A look-up cannot be called off.
 const WITH_THE_SLOW: usize = 40;
 /// At a start no name is known to be slow, and a third of a large network's may hang.

@@ -22,6 +22,7 @@ mod new_ports;
 mod pacer;
 mod queue;
 mod reassembly;
+mod resolver;
 mod retry;
 mod routes;
 mod socket;
@@ -35,6 +36,7 @@ mod train;
 mod uplink;
 mod whereabouts;
 
+pub use addresses::AT_ONCE as LOOK_UPS_AT_ONCE;
 pub use bulk::{Arrival, Bulk, MAX_BULK_BYTES, Slip, Slips, prepare_codes};
 pub use descriptors::raise_descriptors;
 pub use frame::{DATAGRAM_BYTES, MESSAGES_VERSION, PAYLOAD_BYTES, wire_bytes};

@@ -15,7 +15,7 @@ use std::{
     net::SocketAddr,
     task::{Context, Poll, ready},
 };
-use tokio::{io::Interest, net::lookup_host, time::Instant};
+use tokio::{io::Interest, time::Instant};
 
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
@@ -102,7 +102,8 @@ impl UdpSocket {
     fn bind_with(address: SocketAddr, genesis: &Genesis, send_bytes: usize) -> io::Result<Self> {
         let peers = genesis.validators.iter().map(|member| member.address.clone());
         let descriptors = crate::raise_descriptors(WANTED_DESCRIPTORS)?;
-        let look_up = |peer| async { Ok(lookup_host(peer).await?.collect()) };
+        let resolver = crate::resolver::Resolver::new();
+        let look_up = move |peer| resolver.clone().look_up(peer);
         Self::among(Addresses::new(address, descriptors, peers, look_up)?, address, send_bytes)
     }
 

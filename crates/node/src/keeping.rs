@@ -29,13 +29,13 @@ impl Keeping {
         Self(archive.blocks().clone())
     }
 
-    /// `None` only if the process is ending.
+    /// For a `job` that only reads. `None` only if the process is ending.
     fn later<T: Send + 'static>(
         &self,
         job: impl FnOnce(&BlockFolder) -> T + Send + 'static,
     ) -> impl Future<Output = Option<T>> + Send + 'static {
         let (done, outcome) = oneshot::channel();
-        self.0.in_background(|folder| _ = done.send(job(folder)));
+        self.0.read_in_background(|folder| _ = done.send(job(folder)));
         async { outcome.await.ok() }
     }
 }
@@ -59,8 +59,10 @@ impl Folder for Keeping {
     }
 
     fn write(&self, Key { shard, content }: Key, bytes: Bytes) -> Later<io::Result<()>> {
-        let write = self.later(move |folder| folder.write(&(shard, content), &bytes));
-        Box::pin(async { write.await.unwrap_or(Err(io::ErrorKind::Interrupted.into())) })
+        let (done, outcome) = oneshot::channel();
+        self.0.write_in_background((shard, content), bytes, |written| _ = done.send(written));
+        // No answer comes only if the process is ending.
+        Box::pin(async { outcome.await.unwrap_or(Err(io::ErrorKind::Interrupted.into())) })
     }
 }
 
@@ -106,7 +108,7 @@ impl Sweeper {
         if archive.blocks().skip_if_empty(ledger.verdict_count()) {
             return;
         }
-        node.archive().blocks().in_background(move |folder| {
+        node.archive().blocks().tend_in_background(move |folder| {
             let named =
                 ledger.undecided_blocks().flat_map(|it| it.contents().map(|c| (it.shard, c)));
             let outlook = Outlook {

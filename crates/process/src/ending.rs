@@ -1,6 +1,6 @@
 //! How the process ends: on a signal or a panic, whatever its other threads are waiting for.
 
-use crate::{logs, runtime};
+use crate::logs;
 use rustix::process::Signal;
 use std::{io, process, thread, time::Duration};
 use tokio::{
@@ -17,7 +17,7 @@ static FAILURE: SetOnce<u8> = SetOnce::const_new();
 /// Gives the name of the first signal to stop. If the process is still there after [`GRACE`], this
 /// ends it, which is safe because a node is always ready for a crash.
 pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
-    let runtime = runtime()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;

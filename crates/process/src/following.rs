@@ -1,6 +1,6 @@
 //! A follower's process. It casts no vote that clients could hold up, so all share its threads.
 
-use crate::{Process, logs};
+use crate::{Process, logs, runtimes};
 use anyhow::Context;
 use lattice_follower::Follower;
 use lattice_link::raise_descriptors;
@@ -13,6 +13,8 @@ use tokio::{
 };
 
 const MOST_THREADS: usize = 8;
+/// For the disk. Each upstream's name may take one more.
+const HELPERS: usize = 16;
 /// More than its limits on connections can use.
 const WANTED_DESCRIPTORS: u64 = 20_000;
 /// Thousands of streams resume at once after a restart.
@@ -31,9 +33,8 @@ impl Process {
         let capacity = lattice_follower::capacity(raise_descriptors(WANTED_DESCRIPTORS)?);
         let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
         let mut builder = Builder::new_multi_thread();
-        // At a limit on threads, Tokio would queue the disk's work for ever once its last had retired.
-        builder.thread_keep_alive(std::time::Duration::MAX);
-        let runtime = builder.worker_threads(threads).enable_all().build()?;
+        builder.worker_threads(threads);
+        let runtime = runtimes::with_helpers(builder, HELPERS + upstreams.len())?;
         let outcome = runtime.block_on(async {
             let follower = Follower::open(genesis, disk, upstreams, logs::dropped_lines)?;
             let listener = listen(api).with_context(|| format!("cannot serve HTTP on {api}"))?;

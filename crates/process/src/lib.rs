@@ -5,6 +5,7 @@ mod following;
 mod heap;
 mod logs;
 mod relay;
+mod runtimes;
 
 pub use ending::exit_soon;
 pub use logs::{LogFormat, LogWriter, flush as flush_logs, init_logs};
@@ -20,10 +21,10 @@ use std::{
     sync::Arc,
     thread,
 };
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::oneshot,
-};
+use tokio::{runtime::Builder, sync::oneshot};
+
+/// Four readers of the disk, the stream of heights, and the measuring of free room.
+const HTTP_HELPERS: usize = 6;
 
 /// A process that is to carry a validator or a follower.
 pub struct Process {
@@ -58,7 +59,8 @@ impl Process {
         build: impl AsyncFnOnce() -> anyhow::Result<(Setup, Arc<LaneStats>)>,
     ) -> anyhow::Result<()> {
         let mut stop = self.stop;
-        let runtime = runtime()?;
+        let runtime =
+            runtimes::with_helpers(Builder::new_current_thread(), lattice_link::LOOK_UPS_AT_ONCE)?;
         let outcome = runtime.block_on(async {
             let (setup, lane) = tokio::select! {
                 built = build() => built?,
@@ -110,12 +112,8 @@ pub fn run(
     Process::begin()?.run(api_address, build)
 }
 
-fn runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread().enable_all().build()
-}
-
 fn spawn_http(listener: TcpListener, router: axum::Router) -> io::Result<()> {
-    let runtime = runtime()?;
+    let runtime = runtimes::with_helpers(Builder::new_current_thread(), HTTP_HELPERS)?;
     listener.set_nonblocking(true)?;
     let listener = {
         let _inside = runtime.enter();

@@ -6,13 +6,15 @@
 
 mod files;
 mod holdings;
+mod writing;
 
 pub use files::{BlockFiles, MemoryFiles};
 pub use holdings::{BlockBytes, Part};
+pub use writing::Room;
 
 pub(crate) use files::FolderFiles;
 
-use crate::{Disk, Space};
+use crate::{Chore, Disk};
 use bytes::Bytes;
 use holdings::Holdings;
 use lattice_protocol::{Content, Decision, Verdict};
@@ -22,17 +24,12 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
+use writing::Writes;
 
 const MARK: &str = "read-";
-/// Bytes leave the journal this much of its volume, or a twentieth if that is less, since a node stops
-/// when its journal cannot grow.
-const RESERVE_BYTES: u64 = 1 << 30;
-/// A shard leaves a byte free for every so many that it has. On a disk that is too small for the quotas,
-/// the largest shards then run out first.
-const TAKEN_FOR_EACH_FREE: u64 = 3;
 /// A node that has jumped to a snapshot fetches the verdicts between within seconds.
 const LONGEST_GAP_US: u64 = 60_000_000;
 const VERDICTS_A_ROUND: u64 = 20_000;
@@ -59,8 +56,8 @@ pub struct BlockFolder {
     /// Held while a name is used or changed, and never during a sync.
     naming: Mutex<()>,
     reading: Mutex<Reading>,
-    /// Of the files that it has been given since its opening.
-    longest: AtomicU64,
+    writes: Mutex<Writes>,
+    is_tending: AtomicBool,
     first_unseen: u64,
     owed: Mutex<Option<u64>>,
 }
@@ -72,11 +69,6 @@ struct Reading {
     mark: Option<String>,
     marked_us: u64,
     stuck_since_us: Option<u64>,
-}
-
-/// For a file of this `room`, of a shard that has `held` so much already.
-fn needed_free(room: u64, held: u64, total_bytes: u64) -> u64 {
-    room + held / TAKEN_FOR_EACH_FREE + RESERVE_BYTES.min(total_bytes / 20)
 }
 
 impl BlockFolder {
@@ -105,16 +97,30 @@ impl BlockFolder {
             holdings,
             naming: Mutex::default(),
             reading,
-            longest: AtomicU64::new(0),
+            writes: Mutex::default(),
+            is_tending: AtomicBool::new(false),
             first_unseen,
             owed: Mutex::default(),
         })
     }
 
-    /// Runs `job` so that its syncs do not hold up the caller.
-    pub fn in_background(self: &Arc<Self>, job: impl FnOnce(&Self) + Send + 'static) {
+    /// For a `job` that reads. It waits for no write.
+    pub fn read_in_background(self: &Arc<Self>, job: impl FnOnce(&Self) + Send + 'static) {
         let folder = self.clone();
-        self.disk.in_background(Box::new(move || job(&folder)));
+        self.disk.for_blocks(Chore::Read, Box::new(move || job(&folder)));
+    }
+
+    /// For a `job` that calls [`Self::tend`]. It is dropped if the last has not ended.
+    pub fn tend_in_background(self: &Arc<Self>, job: impl FnOnce(&Self) + Send + 'static) {
+        if self.is_tending.swap(true, Relaxed) {
+            return;
+        }
+        let folder = self.clone();
+        let tend = move || {
+            job(&folder);
+            folder.is_tending.store(false, Relaxed);
+        };
+        self.disk.for_blocks(Chore::Tend, Box::new(tend));
     }
 
     /// It needs no IO. If a block that names the part is logged within a minute, the part stays.
@@ -144,11 +150,6 @@ impl BlockFolder {
 
     pub fn bytes(&self) -> BlockBytes {
         self.holdings.lock().bytes()
-    }
-
-    /// On a disk of this size with less free, the largest shard's next file may be refused.
-    pub fn needed_free_bytes(&self, total_bytes: u64) -> u64 {
-        needed_free(self.longest.load(Relaxed), self.holdings.lock().most_bytes(), total_bytes)
     }
 
     /// The first verdict that it had not read when it was opened.
@@ -188,32 +189,6 @@ impl BlockFolder {
         tracing::error!(shard, %root, cause, "a file in the folder `blocks` is damaged");
         self.holdings.lock().note_damage(part);
         None
-    }
-
-    /// The caller has checked the bytes. They outlast a power cut once this returns.
-    pub fn write(&self, part: &Part, bytes: &Bytes) -> io::Result<()> {
-        // Damage shows only in a read.
-        if self.renew(part) && self.read(part).is_some() {
-            return Ok(());
-        }
-        self.longest.fetch_max(part.1.room(), Relaxed);
-        let held = self.holdings.lock().bytes_of(part.0);
-        let is_short = |Space { free_bytes, total_bytes }| {
-            free_bytes < needed_free(part.1.room(), held, total_bytes)
-        };
-        if self.disk.space().is_some_and(is_short) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        let draft = self.holdings.lock().draft_name();
-        let placed = self.files.write(&draft, bytes).and_then(|()| {
-            let _naming = self.naming.lock();
-            let name = self.holdings.lock().expect(part);
-            self.files.rename(&draft, &name)
-        });
-        placed.inspect_err(|_| _ = self.files.remove(&draft))?;
-        self.files.sync_names()?;
-        self.holdings.lock().note_written(part);
-        Ok(())
     }
 
     /// If it holds nothing, these verdicts need no reading, and it needs no tending. It takes no IO.

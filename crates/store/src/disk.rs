@@ -55,6 +55,23 @@ pub struct Space {
     /// Without what is reserved for root.
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// If the file system has a limit on them.
+    pub inodes: Option<Inodes>,
+}
+
+/// Each file takes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inodes {
+    pub free: u64,
+    pub total: u64,
+}
+
+/// Work on the folder of blocks' bytes. No write holds up the other kinds, and none the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    Read,
+    Write,
+    Tend,
 }
 
 /// Every [`DataFile`] exists, and is empty at first. Until a file is synced, a power cut may keep
@@ -68,8 +85,12 @@ pub trait Disk: fmt::Debug + Send + Sync {
     fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn set_len(&self, file: DataFile, len: u64) -> io::Result<()>;
     fn sync(&self, file: DataFile) -> io::Result<()>;
-    /// Runs `job` so that its syncs do not hold up the caller.
+    /// Runs a job of the archive's so that its syncs do not hold up the caller.
     fn in_background(&self, job: Box<dyn FnOnce() + Send>);
+    /// The same for a job on blocks' bytes.
+    fn for_blocks(&self, _chore: Chore, job: Box<dyn FnOnce() + Send>) {
+        self.in_background(job);
+    }
     /// Where blocks' data and code lie. A disk that no node runs on has no need to keep any.
     fn block_files(&self) -> Arc<dyn BlockFiles> {
         Arc::new(MemoryFiles::default())
@@ -85,6 +106,10 @@ pub trait Disk: fmt::Debug + Send + Sync {
     /// Of the file system that holds the files, if one does.
     fn space(&self) -> Option<Space> {
         None
+    }
+    /// The same of the one that holds blocks' bytes, which may be a volume of their own.
+    fn blocks_space(&self) -> Option<Space> {
+        self.space()
     }
     /// The same of the file system that holds the node's signing record.
     fn record_space(&self) -> Option<Space> {

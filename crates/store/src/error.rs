@@ -25,6 +25,8 @@ pub enum StoreError {
     Io { file: DataFile, cause: io::Error },
     #[error("cannot use the data folder's `blocks`: {0}")]
     Blocks(io::Error),
+    #[error("cannot start the data folder's threads, so check TasksMax and `ulimit -u`: {0}")]
+    Threads(io::Error),
     #[error("the journal takes no more writes after one has failed")]
     Poisoned,
     #[error("the data folder's file `{file}` is damaged: {detail}")]

@@ -2,12 +2,15 @@
 
 mod aside;
 mod label;
+mod threads;
 mod view;
 
 pub use label::label_folder;
 pub use view::{FolderView, Ownership};
 
-use crate::{BlockFiles, DataFile, Disk, Owner, Space, StoreError, blocks::FolderFiles};
+use crate::{
+    BlockFiles, Chore, DataFile, Disk, Inodes, Owner, Space, StoreError, blocks::FolderFiles,
+};
 use label::{FolderLabel, LABEL};
 use rustix::fs::{StatVfs, fstatvfs, statvfs};
 use std::{
@@ -17,9 +20,14 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use threads::Threads;
 
 const LOCK: &str = "lock";
 const BLOCKS: &str = "blocks";
+/// One may be tending the folder, and one reading verdicts for a restocking.
+const READERS: usize = 3;
+/// One syncs the names for all. With syncs of a second, the others keep up with 40 shards' blocks.
+const WRITERS: usize = 8;
 
 #[derive(Debug)]
 pub struct FolderDisk {
@@ -27,6 +35,9 @@ pub struct FolderDisk {
     files: Vec<File>,
     label: Option<Owner>,
     record: Option<PathBuf>,
+    archivist: Threads,
+    readers: Threads,
+    writers: Threads,
     /// The kernel releases it however the process ends, so it is never stale.
     _lock: Lock,
 }
@@ -67,7 +78,17 @@ impl FolderDisk {
             sync_names(folder).map_err(unusable)?;
         }
         let label = FolderLabel::read(path).owner();
-        Ok(Self { path: path.into(), files, label, record: None, _lock: Lock(lock) })
+        let start = |name, count| Threads::start(name, count).map_err(StoreError::Threads);
+        Ok(Self {
+            path: path.into(),
+            files,
+            label,
+            record: None,
+            _lock: Lock(lock),
+            archivist: start("archive", 1)?,
+            readers: start("blocks-read", READERS)?,
+            writers: start("blocks-write", WRITERS)?,
+        })
     }
 
     /// Names the node's signing record, whose volume is then measured too.
@@ -113,7 +134,14 @@ impl Disk for FolderDisk {
     }
 
     fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
-        std::thread::spawn(job);
+        self.archivist.run(job);
+    }
+
+    fn for_blocks(&self, chore: Chore, job: Box<dyn FnOnce() + Send>) {
+        match chore {
+            Chore::Read | Chore::Tend => self.readers.run(job),
+            Chore::Write => self.writers.run(job),
+        }
     }
 
     fn block_files(&self) -> Arc<dyn BlockFiles> {
@@ -132,6 +160,11 @@ impl Disk for FolderDisk {
         space_of(&fstatvfs(&self.files[DataFile::Verdicts as usize]).ok()?)
     }
 
+    fn blocks_space(&self) -> Option<Space> {
+        // The folder is made with its first file.
+        statvfs(self.path.join(BLOCKS)).map_or_else(|_| self.space(), |system| space_of(&system))
+    }
+
     fn record_space(&self) -> Option<Space> {
         space_of(&statvfs(self.record.as_ref()?).ok()?)
     }
@@ -140,8 +173,10 @@ impl Disk for FolderDisk {
 fn space_of(system: &StatVfs) -> Option<Space> {
     let [free_bytes, total_bytes] =
         [system.f_bavail, system.f_blocks].map(|blocks| blocks.saturating_mul(system.f_frsize));
-    // One without a limit, such as ramfs, has no size.
-    (total_bytes > 0).then_some(Space { free_bytes, total_bytes })
+    // One without a limit, such as ramfs, has no size. Btrfs has none on inodes.
+    let inodes =
+        (system.f_files > 0).then_some(Inodes { free: system.f_favail, total: system.f_files });
+    (total_bytes > 0).then_some(Space { free_bytes, total_bytes, inodes })
 }
 
 #[cfg(test)]

@@ -17,8 +17,8 @@ mod sealed;
 mod signing;
 
 pub use archive::{Archive, Lack, Latest, Page, ProvedLeaf, ProvedPage, Remnant};
-pub use blocks::{BlockBytes, BlockFiles, BlockFolder, MemoryFiles, Outlook, Part};
-pub use disk::{DataFile, Disk, Space};
+pub use blocks::{BlockBytes, BlockFiles, BlockFolder, MemoryFiles, Outlook, Part, Room};
+pub use disk::{Chore, DataFile, Disk, Inodes, Space};
 pub use error::StoreError;
 pub use folder::{FolderDisk, FolderView, Ownership, label_folder};
 pub use handovers::{Known, StoredSuccession};

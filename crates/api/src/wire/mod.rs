@@ -31,7 +31,9 @@ pub use state::{
     AlarmList, CountedReading, CountedReport, OpenBlock, OpenBlockList, PenaltyEntry, Phase,
     ReportPage, ValidatorDetail, ValidatorEntry, ValidatorList,
 };
-pub use status::{DiskSpace, Health, HealthReport, Margin, ProcessStatus, Side, Status};
+pub use status::{
+    DiskInodes, DiskSpace, DiskUse, Health, HealthReport, Margin, ProcessStatus, Side, Status,
+};
 pub use tally::Tally;
 pub use verdict::{ProvedVerdict, VerdictPage, VerdictSummary};
 pub(crate) use warnings::{FROZEN_MS, STALLED_MS};

@@ -172,16 +172,50 @@ pub struct DiskSpace {
     /// With less free, the node warns. It is 5 GB or a tenth of the data folder, whichever is more,
     /// but at most a tenth of the disk.
     pub reserve_bytes: u64,
+    /// Each file takes one. Absent if the file system has no limit on them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inodes: Option<DiskInodes>,
+    /// Which disk this is. It is the data folder's, unless only another is short of room.
+    #[serde(default)]
+    pub holds: DiskUse,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskInodes {
+    pub free: u64,
+    pub total: u64,
+    /// With fewer free, the node warns.
+    pub reserve: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskUse {
+    #[default]
+    DataFolder,
+    Blocks,
+    SigningRecord,
 }
 
 impl DiskSpace {
     pub fn warning(self) -> Option<String> {
-        (self.free_bytes < self.reserve_bytes).then(|| {
-            format!(
-                "the disk is nearly full, with {self}: make room or enlarge it, since the node \
-                 refuses blocks' data, and stops when it is full"
-            )
-        })
+        let left = match self.inodes {
+            _ if self.free_bytes < self.reserve_bytes => self.to_string(),
+            Some(DiskInodes { free, total, reserve }) if free < reserve => {
+                format!("{free} of {total} inodes free")
+            }
+            _ => return None,
+        };
+        let effect = match self.holds {
+            DiskUse::DataFolder => {
+                "the data folder, so the node refuses blocks' data, and stops when it is full"
+            }
+            DiskUse::Blocks => "the folder `blocks`, so the node refuses blocks' data",
+            DiskUse::SigningRecord => "the signing record, so the node may stop when it is full",
+        };
+        Some(format!(
+            "the disk is nearly full, with {left}: make room or enlarge it. It holds {effect}"
+        ))
     }
 }
 

@@ -144,7 +144,8 @@ async fn on_a_short_disk_the_largest_shard_runs_out_first() {
     };
     let taken = (0..200).take_while(|&nth| write(0, nth)).count();
     assert!((70..90).contains(&taken) && write(1, 0), "{taken}");
-    let needed = member.handle.archive().blocks().needed_free_bytes(100_000_000_000);
+    let folder = member.handle.archive().blocks();
+    let needed = folder.needed_free(&folder.space().unwrap()).bytes;
     assert!(needed > 2_000_000_000, "the node's warning goes by {needed}");
 }
 

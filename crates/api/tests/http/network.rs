@@ -12,7 +12,7 @@ use lattice_protocol::{
     Block, BlockRef, Committee, Finding, Genesis, HexBytes, Parent, Reading, Report, Rules, Secret,
     Signed, ValidatorId,
 };
-use lattice_store::{DataFile, Disk, MemoryDisk, MemorySigningDisk, Space};
+use lattice_store::{DataFile, Disk, Inodes, MemoryDisk, MemorySigningDisk, Space};
 use std::{
     collections::VecDeque,
     io,
@@ -95,6 +95,7 @@ struct Volume {
     disk: Arc<MemoryDisk>,
     is_hung: Arc<AtomicBool>,
     free_gb: Arc<AtomicU64>,
+    free_inodes: Arc<AtomicU64>,
 }
 
 impl Disk for Volume {
@@ -137,7 +138,9 @@ impl Disk for Volume {
     fn space(&self) -> Option<Space> {
         let [free_bytes, total_bytes] =
             [self.free_gb.load(Ordering::Relaxed), VOLUME_GB].map(|gb| gb * 1_000_000_000);
-        Some(Space { free_bytes, total_bytes })
+        let inodes =
+            Some(Inodes { free: self.free_inodes.load(Ordering::Relaxed), total: 1_000_000 });
+        Some(Space { free_bytes, total_bytes, inodes })
     }
 }
 
@@ -145,6 +148,7 @@ pub struct Member {
     /// Holds up only the length of a file that the node's loop does not read.
     pub is_hung: Arc<AtomicBool>,
     pub free_gb: Arc<AtomicU64>,
+    pub free_inodes: Arc<AtomicU64>,
     pub client: Client,
     pub address: SocketAddr,
     pub handle: Handle,
@@ -192,6 +196,7 @@ impl Member {
         };
         let (disk, is_hung) = (Arc::new(MemoryDisk::new()), Arc::<AtomicBool>::default());
         let free_gb = Arc::new(AtomicU64::new(VOLUME_GB));
+        let free_inodes = Arc::new(AtomicU64::new(1_000_000));
         let (handle, mut node) = lattice_node::start(Setup {
             keyring: None,
             found: None,
@@ -201,6 +206,7 @@ impl Member {
                 disk: disk.clone(),
                 is_hung: is_hung.clone(),
                 free_gb: free_gb.clone(),
+                free_inodes: free_inodes.clone(),
             }),
             signing,
             socket: Box::new(cable),
@@ -220,6 +226,7 @@ impl Member {
         Self {
             is_hung,
             free_gb,
+            free_inodes,
             client,
             address,
             handle,

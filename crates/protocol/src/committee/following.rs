@@ -37,15 +37,24 @@ impl NewKeys {
 }
 
 /// The caller's thread does the first. No pool stays behind, since a node needs this once in its life.
-fn side_by_side<T: Send, U: Send>(
+/// The caller also does those for which the process can get no thread.
+fn side_by_side<T: Clone + Send, U: Send>(
     mut jobs: impl Iterator<Item = T>,
     work: impl Fn(T) -> U + Sync,
 ) -> Vec<U> {
     thread::scope(|scope| {
         let first = jobs.next();
-        let others: Vec<_> = jobs.map(|job| scope.spawn(|| work(job))).collect();
-        let others = others.into_iter().map(|other| other.join().expect("no job panics"));
-        first.map(&work).into_iter().chain(others).collect()
+        let work = &work;
+        let start = |job: T| {
+            let copy = job.clone();
+            thread::Builder::new().spawn_scoped(scope, move || work(copy)).map_err(|_| job)
+        };
+        let others: Vec<_> = jobs.map(start).collect();
+        let others = others.into_iter().map(|other| match other {
+            Ok(thread) => thread.join().expect("no job panics"),
+            Err(job) => work(job),
+        });
+        first.map(work).into_iter().chain(others).collect()
     })
 }
 

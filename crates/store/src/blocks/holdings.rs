@@ -1,5 +1,6 @@
 //! Which files the folder of blocks' bytes has, and when each may go. All times are log time.
 
+use super::Room;
 use lattice_protocol::Content;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,7 +48,7 @@ pub struct Holdings {
     parts: BTreeMap<Part, Holding>,
     /// By shard, the room of those that are not needed, and of all.
     loose: BTreeMap<u16, u64>,
-    all: BTreeMap<u16, u64>,
+    all: BTreeMap<u16, Room>,
     misnamed: BTreeSet<Part>,
     drafts: u64,
 }
@@ -63,6 +64,11 @@ fn parse(name: &str) -> Option<(Part, u64)> {
     let content = Content { length: length.parse().ok()?, root: root.parse().ok()? };
     let (part, until_s) = ((shard.parse().ok()?, content), until_s.parse().ok()?);
     (name_of(&part, until_s) == name).then_some((part, until_s))
+}
+
+fn count(all: &mut BTreeMap<u16, Room>, (shard, content): &Part) {
+    let room = all.entry(*shard).or_default();
+    *room = Room { bytes: room.bytes + content.room(), inodes: room.inodes + 1 };
 }
 
 impl Holding {
@@ -86,7 +92,9 @@ impl Holdings {
         match self.parts.get(&part).map(|other| other.named_until_s) {
             Some(other_s) if other_s > until_s => Some(name),
             other_s => {
-                *self.all.entry(part.0).or_default() += other_s.map_or(part.1.room(), |_| 0);
+                if other_s.is_none() {
+                    count(&mut self.all, &part);
+                }
                 self.parts.insert(part, found);
                 other_s.map(|other_s| name_of(&part, other_s))
             }
@@ -108,13 +116,14 @@ impl Holdings {
             .is_some()
     }
 
-    pub fn bytes_of(&self, shard: u16) -> u64 {
-        self.all.get(&shard).copied().unwrap_or(0)
+    pub fn room_of(&self, shard: u16) -> Room {
+        self.all.get(&shard).copied().unwrap_or_default()
     }
 
-    /// Of any one shard.
-    pub fn most_bytes(&self) -> u64 {
-        self.all.values().copied().max().unwrap_or(0)
+    /// The most bytes of any one shard, and the most inodes.
+    pub fn most_room(&self) -> Room {
+        let most = |of: fn(&Room) -> u64| self.all.values().map(of).max().unwrap_or(0);
+        Room { bytes: most(|it| it.bytes), inodes: most(|it| it.inodes) }
     }
 
     pub fn loose_bytes(&self, shard: u16) -> u64 {
@@ -132,7 +141,7 @@ impl Holdings {
     pub fn bytes(&self) -> BlockBytes {
         BlockBytes {
             files: self.parts.len() as u64,
-            all: self.all.values().sum(),
+            all: self.all.values().map(|it| it.bytes).sum(),
             loose: self.loose.values().sum(),
         }
     }
@@ -149,7 +158,7 @@ impl Holdings {
     /// The name for a file that is about to be put in place. A damaged one's promise passes to it.
     pub fn expect(&mut self, part: &Part) -> String {
         let holding = self.parts.entry(*part).or_insert_with(|| {
-            *self.all.entry(part.0).or_default() += part.1.room();
+            count(&mut self.all, part);
             *self.loose.entry(part.0).or_default() += part.1.room();
             Holding::default()
         });
@@ -223,7 +232,8 @@ impl Holdings {
         let holding =
             *self.parts.get(part).filter(|it| matches!(it.state, State::LeavingSince(_)))?;
         self.parts.remove(part);
-        *self.all.entry(part.0).or_default() -= part.1.room();
+        let room = self.all.entry(part.0).or_default();
+        *room = Room { bytes: room.bytes - part.1.room(), inodes: room.inodes - 1 };
         Some(name_of(part, holding.named_until_s))
     }
 }

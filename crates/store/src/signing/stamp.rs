@@ -13,7 +13,7 @@ use super::file::id_of;
 use crate::folder::sync_names;
 use std::{
     fs::{self, File, Permissions},
-    io::{self, Read, Write},
+    io::{self, ErrorKind, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
@@ -39,7 +39,15 @@ pub fn stamp(record: &Path, saves: u64) -> io::Result<File> {
 
 pub fn seal(record: &Path, saves: u64) -> io::Result<()> {
     let next = record.with_added_extension(NEXT_SEAL);
-    make(&next, saves)?.sync_all()?;
+    let made = match make(&next, saves) {
+        // The stamp gives up its inode. It may be missing anyway, and the next save makes it anew.
+        Err(cause) if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            _ = fs::remove_file(record.with_added_extension(STAMP));
+            make(&next, saves)
+        }
+        made => made,
+    };
+    made?.sync_all()?;
     fs::rename(next, record.with_added_extension(SEAL))?;
     sync_names(&record.with_file_name("."))
 }

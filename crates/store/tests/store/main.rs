@@ -6,6 +6,7 @@ mod damage;
 mod folder;
 mod handovers;
 mod holes;
+mod means;
 mod remnants;
 mod repairs;
 mod signing;
