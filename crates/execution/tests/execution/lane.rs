@@ -99,6 +99,16 @@ fn under_new_keys_a_lane_votes_again_without_a_new_run() {
     }
 }
 
+/// It may have lapsed and come back between two agendas.
+#[test]
+fn a_lane_votes_again_on_a_block_that_is_logged_anew() {
+    let first = duty(Check, 0, 300_000);
+    let mut bench = Bench::with(&[first]);
+    let vote = bench.only_reading();
+    bench.assign(&[Duty { logged_us: first.logged_us + 1, ..first }]);
+    assert_eq!(bench.drain(), [Output::Reading(first.reference, vote)]);
+}
+
 #[test]
 fn only_a_block_that_will_end_within_reach_runs_past_the_depth() {
     for (units, expected) in [
