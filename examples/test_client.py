@@ -39,7 +39,7 @@ class VectorTest(unittest.TestCase):
                 client.verify(VECTORS["genesis"], forged)
 
     def test_proofs_of_earlier_protocols_still_verify(self) -> None:
-        false_reasons = {1: "disputed", 2: "disputed"} | dict.fromkeys(range(3, 7), "refused")
+        false_reasons = {1: "disputed", 2: "disputed"} | dict.fromkeys(range(3, 8), "refused")
         for version, false_reason in false_reasons.items():
             old = json.loads((DOCS / f"vectors-v{version}.json").read_bytes())
             client.verify(old["genesis"], old["verdict"])

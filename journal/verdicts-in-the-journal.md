@@ -1,6 +1,6 @@
 # The journal holds each batch's verdicts
 
-Date: 2027-01-10 · Kind: decision · Crate: node · Status: stands
+Date: 2027-01-10 · Kind: decision · Crate: node · Status: undone
 
 ## The problem
 

@@ -62,6 +62,10 @@ class VectorsOfProtocol6(Vectors):
     file = "vectors-v6.json"
 
 
+class VectorsOfProtocol7(Vectors):
+    file = "vectors-v7.json"
+
+
 class VectorsOfLaterEras(unittest.TestCase):
     def test_handovers_lead_to_the_verdict_and_the_stakes(self) -> None:
         vectors = json.loads((ROOT / "docs/vectors.json").read_text())

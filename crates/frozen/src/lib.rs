@@ -1,11 +1,11 @@
-//! The ledgers of protocols 1 to 6, as releases 0.1.0 to 0.6.0 ran them. **What they compute may
+//! The ledgers of protocols 1 to 7, as releases 0.1.0 to 0.7.0 ran them. **What they compute may
 //! not change**, faults included: a quorum has signed it, down to the encoding of their state.
 //!
 //! A [`FrozenLedger`] replays the old heights that a journal or a peer still holds, and leaves an
 //! [`Inheritance`] to today's ledger. From other crates this one takes only what clients' proofs and
 //! signed reports fix for good, and `Log2`. Blocks, entries and petitions are its own.
 //! The numbers in comments (B1, D2, ...) are those of each release's docs.
-//! What two protocols had in common is in the modules beside `v1` to `v6`.
+//! What two protocols had in common is in the modules beside `v1` to `v7`.
 
 mod calibration;
 mod governance;
@@ -23,6 +23,7 @@ mod v3;
 mod v4;
 mod v5;
 mod v6;
+mod v7;
 mod verdict;
 mod wire;
 
@@ -31,15 +32,18 @@ pub use v1::follows_from_reports as follows_protocol_1;
 pub use v2::bequest as protocol_2;
 pub use v3::{roster::BenchCause, sanctions::benchings};
 pub use v5::{Ledger as Protocol5, inheritance as protocol_5};
-pub use v6::{Ledger as Inheritance, inheritance};
+pub use v7::{Ledger as Inheritance, inheritance};
 pub use wire::StoredEntry;
 
 use lattice_protocol::{
-    BlockReading, BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Verdict, Work,
+    BlockReading, BlockRef, Change, Checkpoint, Evidence, Genesis, Header, Report, Verdict, Work,
     merkle::Frontier,
 };
 use v2::{alarms::AlarmRecord, bequest::Bequest};
 use wire::Body;
+
+/// Later ones are run by today's ledger.
+pub const LAST_FROZEN_PROTOCOL: u16 = 7;
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -55,6 +59,7 @@ enum Protocol {
     Fourth(Box<v4::Ledger>),
     Fifth(Box<v5::Ledger>),
     Sixth(Box<v6::Ledger>),
+    Seventh(Box<v7::Ledger>),
 }
 
 /// What one height did.
@@ -66,6 +71,8 @@ pub struct Replayed {
     /// Disputes that opened.
     pub opened: Vec<BlockRef>,
     pub verdicts: Vec<Verdict>,
+    /// The reports that counted on those of their blocks that had no dispute, from protocol 7 on.
+    pub unlisted: Vec<Report>,
     pub alarms: Vec<AlarmRecord>,
 }
 
@@ -86,6 +93,11 @@ impl FrozenLedger {
                 let ledger = v6::Ledger::new(rules).with_reference(*reference_probe_ns);
                 Protocol::Sixth(ledger.with_stakes(stakes).into())
             }
+            7 => {
+                let ledger = v7::Ledger::new(rules).with_reference(*reference_probe_ns);
+                let ledger = ledger.with_stakes(stakes).with_heads(&genesis.heads);
+                Protocol::Seventh(ledger.with_data_rules(genesis.data).into())
+            }
             _ => return None,
         }))
     }
@@ -99,6 +111,7 @@ impl FrozenLedger {
             4 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fourth(old), tree)),
             5 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Fifth(old), tree)),
             6 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Sixth(old), tree)),
+            7 => postcard::from_bytes(state).map(|(old, tree)| (Protocol::Seventh(old), tree)),
             _ => return None,
         };
         read.ok().map(|(ledger, verdicts)| (Self(ledger), verdicts))
@@ -137,6 +150,13 @@ impl FrozenLedger {
                 head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
                 postcard::to_extend(&(ledger, verdicts), head)
             }
+            Protocol::Seventh(ledger) => {
+                let stakes = ledger.roster.validators().iter().map(|it| it.stake).collect();
+                let mut head = head(stakes, ledger.handover().unwrap_or_default());
+                head.extend(Checkpoint::work_head(&Work::digest_of(ledger.all_work())));
+                head.extend(Checkpoint::heads_head(&Checkpoint::root_of_heads(ledger.heads())));
+                postcard::to_extend(&(ledger, verdicts), head)
+            }
         };
         encoded.expect("a ledger is plain data")
     }
@@ -153,7 +173,7 @@ impl FrozenLedger {
                 let alarms = alarms.iter().map(AlarmRecord::from).collect();
                 (
                     Protocol::First(ledger),
-                    Replayed { read: Vec::new(), counted, opened, verdicts, alarms },
+                    Replayed { counted, opened, verdicts, alarms, ..Replayed::default() },
                 )
             }
             (_, 2) => {
@@ -203,7 +223,7 @@ impl FrozenLedger {
                 (Protocol::Fifth(ledger.into()), replayed)
             }
             (_, 6) => {
-                let ((body, rest), mut ledger) = (v5::Body::decode(body)?, self.inheritance());
+                let ((body, rest), mut ledger) = (v5::Body::decode(body)?, self.as_protocol_6()?);
                 let drops_doubtful_motions: bool = postcard::from_bytes(rest).ok()?;
                 let chance = v3::Chance::new(body.seed, header.view);
                 let mut replayed =
@@ -220,6 +240,14 @@ impl FrozenLedger {
                 ledger.govern(header.height, &body.petitions);
                 (Protocol::Sixth(ledger.into()), replayed)
             }
+            (_, 7) => {
+                let (body, mut ledger) =
+                    (postcard::from_bytes::<v7::Body>(body).ok()?, self.inheritance());
+                let may_keep_outdated_motions =
+                    !matches!(self.0, Protocol::Sixth(_) | Protocol::Seventh(_));
+                let replayed = body.apply(&mut ledger, header, may_keep_outdated_motions)?;
+                (Protocol::Seventh(ledger.into()), replayed)
+            }
             _ => return None,
         };
         Some((Self(ledger), replayed))
@@ -228,12 +256,20 @@ impl FrozenLedger {
     /// The state as the last frozen protocol has it, or would take it over.
     pub fn inheritance(&self) -> Inheritance {
         match &self.0 {
-            Protocol::Sixth(ledger) => ledger.as_ref().clone(),
-            _ => self.as_protocol_5().expect("it is of an earlier protocol").into(),
+            Protocol::Seventh(ledger) => ledger.as_ref().clone(),
+            _ => self.as_protocol_6().expect("it is of an earlier protocol").into(),
         }
     }
 
     /// `None` if it is of a later protocol.
+    fn as_protocol_6(&self) -> Option<v6::Ledger> {
+        match &self.0 {
+            Protocol::Sixth(ledger) => Some(ledger.as_ref().clone()),
+            _ => self.as_protocol_5().map(Into::into),
+        }
+    }
+
+    /// Likewise.
     pub fn as_protocol_5(&self) -> Option<Protocol5> {
         match &self.0 {
             Protocol::Fifth(ledger) => Some(ledger.as_ref().clone()),
@@ -255,7 +291,7 @@ impl FrozenLedger {
             Protocol::First(ledger) => Bequest::from(v2::Ledger::from(ledger.as_ref())).into(),
             Protocol::Second(ledger) => Bequest::from(ledger.as_ref().clone()).into(),
             Protocol::Third(ledger) => ledger.as_ref().clone(),
-            Protocol::Fourth(_) | Protocol::Fifth(_) | Protocol::Sixth(_) => return None,
+            _ => return None,
         })
     }
 }
@@ -263,5 +299,11 @@ impl FrozenLedger {
 impl From<Bequest> for Inheritance {
     fn from(old: Bequest) -> Self {
         v5::Ledger::from(v4::Ledger::from(v3::Ledger::from(old))).into()
+    }
+}
+
+impl From<Protocol5> for Inheritance {
+    fn from(old: Protocol5) -> Self {
+        v6::Ledger::from(old).into()
     }
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 /// Raised whenever what validators send changes, or nodes would shun each other for messages that
 /// they cannot read. A protocol that changes only the ledger's rules leaves this alone, so that
 /// older nodes hear of its first certificate.
-pub const MESSAGES_VERSION: u16 = 6;
+pub const MESSAGES_VERSION: u16 = 7;
 /// Fits the least MTU that IPv6 allows, 1,280, with the IPv6 and UDP headers.
 pub const DATAGRAM_BYTES: usize = 1232;
 /// The payload of a fragment that goes directly.

@@ -19,7 +19,7 @@ pub use uploads::Uploads;
 
 use crate::{
     Fetch, Fetched, Item,
-    chain::{Chain, Lineage, SNAPSHOT_HEIGHTS, is_retired},
+    chain::{Chain, Lineage, SNAPSHOT_HEIGHTS},
     peer::Peer,
 };
 use ancestors::Ancestors;
@@ -255,7 +255,7 @@ impl CatchUp {
         let (Some(header), Some(goal)) = (gap.anchor, &self.goal) else { return };
         let is_pruned = self.batches.is_some_and(|item| self.downloads.seems_gone(&item, now));
         let is_better = match &self.anchor {
-            None => is_pruned || is_retired(&header) || header.height > settled + REPLAYED_HEIGHTS,
+            None => is_pruned || header.height > settled + REPLAYED_HEIGHTS,
             Some(old) => {
                 let snapshot = Item::Snapshot { digest: old.header.snapshot };
                 header.height > old.header.height

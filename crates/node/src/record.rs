@@ -4,10 +4,9 @@ use crate::{
     Fork,
     chain::Snapshot,
     released_votes::{EngineWrite, ReleasedCertificate},
-    storage::BatchVerdicts,
 };
 use lattice_ordering::{Batch, CertifiedBallot, HoldNote, Mark};
-use lattice_protocol::{Committee, Digest, Entry, ValidatorId};
+use lattice_protocol::{Committee, Digest, Entry, ValidatorId, Verdict};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,7 +31,8 @@ pub enum Record {
     ReleasedHold(HoldNote),
     /// As `CertifiedBallot`, but signed under this id, after history was given up.
     Continued(Digest, CertifiedBallot),
-    Verdicts(BatchVerdicts),
+    /// Only release 0.7.0 wrote this copy of a batch's verdicts, after the batch's digest and view.
+    ReleasedVerdicts(Digest, u64, Vec<Verdict>),
 }
 
 impl Record {

@@ -6,13 +6,7 @@
 //! shard whose key has changed. Motions that change a shard, or give away or vacate a seat, all go
 //! if the shard or seat of any of them has changed since it was logged.
 
-use super::recode;
-use crate::{
-    Ledger, OpenMotion,
-    governance::{Governance, OPEN_FOR_US},
-    premises::Altered,
-};
-use lattice_frozen::inheritance as old;
+use crate::{Ledger, OpenMotion, governance::OPEN_FOR_US, premises::Altered};
 use lattice_protocol::{Change, Handover};
 use std::sync::Arc;
 
@@ -35,28 +29,4 @@ impl Ledger {
 fn doubtful_changes(open: &OpenMotion) -> impl Iterator<Item = &Change> {
     let is_doubtful = |it: &&Change| it.shard().is_some() || it.unseats().is_some();
     open.motion.changes.iter().filter(is_doubtful)
-}
-
-pub(super) fn inherit(old: &old::Governance) -> Governance {
-    Governance {
-        authors: recode(&old.authors),
-        enactments: recode(&old.enactments),
-        open: old.open.iter().map(|(place, open)| (recode(place), motion(open))).collect(),
-        scheduled: recode(&old.scheduled),
-        enacted: old.enacted.clone(),
-        ticket_seed: old.ticket_seed,
-        owed_change: old.owed_change.clone(),
-        novices: old.novices.clone(),
-        stake_revisions: old.stake_revisions.clone(),
-        payments: recode(&old.payments),
-        // Those who answered may not have been upgraded, so a vacating waits for the next.
-        roll_call: <_>::default(),
-        leavers_refused_from_us: old.leavers_refused_from_us,
-        vacating: old.vacating.iter().map(motion).collect(),
-    }
-}
-
-/// No earlier protocol had elections, so it has no slate.
-fn motion(old: &old::OpenMotion) -> OpenMotion {
-    recode(&(old, None::<()>))
 }

@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, fmt::Write};
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ledger/golden.txt");
 const VALIDATORS: ValidatorId = 900;
 const HEIGHTS: u32 = 448;
-const LAST_RELEASED: u16 = 6;
+const LAST_RELEASED: u16 = 7;
 const HEIGHTS_PER_LINE: u32 = 32;
 /// The height before which the bench's first term passes.
 const LEAP: u32 = 400;

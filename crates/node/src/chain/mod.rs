@@ -2,13 +2,11 @@
 
 mod pile;
 mod replay;
-mod retired;
 mod state;
 
 pub use lattice_protocol::SNAPSHOT_HEIGHTS;
 pub use pile::Pile;
 pub use replay::replay;
-pub use retired::is_retired;
 pub use state::State;
 
 use crate::{NodeError, Settled, log_time::Drift};
@@ -106,7 +104,7 @@ fn stakes_in(ledger: &Ledger) -> impl Iterator<Item = u64> {
 pub enum Lineage {
     /// The unsettled batches that lead to it, itself included, oldest first.
     Whole(Vec<Digest>),
-    /// `missing` is not held, or its child [`is_retired`].
+    /// `missing` is not held.
     /// `anchor` is the newest snapshot height on the way, if any.
     Broken { missing: Digest, anchor: Option<Header> },
     /// It is at or below the settled height, or on a branch that lost.
@@ -223,7 +221,7 @@ impl Chain {
         held.sort_by_key(|(_, header)| header.height);
         let mut rooted = BTreeSet::from([self.settled.digest]);
         for (digest, header) in held {
-            if rooted.contains(&header.parent) && !is_retired(header) {
+            if rooted.contains(&header.parent) {
                 rooted.insert(*digest);
             }
         }
@@ -247,9 +245,6 @@ impl Chain {
             }
             if header.height.is_multiple_of(SNAPSHOT_HEIGHTS) {
                 anchor.get_or_insert(*header);
-            }
-            if is_retired(header) {
-                return Lineage::Broken { missing: header.parent, anchor };
             }
             way.push(digest);
             digest = header.parent;

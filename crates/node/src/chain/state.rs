@@ -1,9 +1,9 @@
 //! What executing one batch gives: the ledger, and the header that commits to it.
 
-use super::{SNAPSHOT_HEIGHTS, retired::FIRST_UNFROZEN_PROTOCOL, stakes_in};
+use super::{SNAPSHOT_HEIGHTS, stakes_in};
 use crate::{body::Body, log_time::Drift};
 use bytes::Bytes;
-use lattice_frozen::FrozenLedger;
+use lattice_frozen::{FrozenLedger, LAST_FROZEN_PROTOCOL};
 use lattice_ledger::{Chance, Effects, Ledger};
 use lattice_ordering::{starts_term, term_of};
 use lattice_planner::Planner;
@@ -57,6 +57,11 @@ impl Hashed {
     }
 }
 
+/// Whether today's ledger runs this protocol. One that leaves the ledger as it is need not freeze it.
+fn is_todays(protocol: u16) -> bool {
+    LAST_FROZEN_PROTOCOL < protocol && protocol <= PROTOCOL_VERSION
+}
+
 fn chance_of(view: u64, beacon: Digest) -> Chance {
     Chance { beacon, term: term_of(view), starts_term: starts_term(view) }
 }
@@ -86,7 +91,7 @@ impl State {
     /// From the bytes that `header.snapshot` names.
     pub(super) fn decode(header: Header, bytes: &[u8], now: Instant) -> Option<Self> {
         let bytes = SnapshotParts::read(bytes).map_or(bytes, |parts| parts.encoded);
-        if (FIRST_UNFROZEN_PROTOCOL..=PROTOCOL_VERSION).contains(&header.version) {
+        if is_todays(header.version) {
             let (ledger, verdicts) = postcard::from_bytes(bytes).ok()?;
             return Some(Self::at(header, Hashed::Current(ledger), verdicts, now));
         }
@@ -142,7 +147,12 @@ impl State {
         body: Body,
         drift: Drift,
     ) -> Self {
-        let mut ledger = Ledger::clone(&self.ledger);
+        let version = PROTOCOL_VERSION;
+        self.apply(Header { version, view, time_us, body: body_digest, ..self.header }, body, drift)
+    }
+
+    fn apply(&self, proposed: Header, body: Body, drift: Drift) -> Self {
+        let (mut ledger, Header { view, time_us, .. }) = (Ledger::clone(&self.ledger), proposed);
         let chance = chance_of(view, body.seed());
         let mut effects =
             ledger.apply_choosing(&body.windows, time_us, chance, &body.entries, &body.skipped);
@@ -157,9 +167,7 @@ impl State {
             ledger.drop_doubtful_motions();
         }
         effects.petitions = ledger.govern(self.header.height + 1, &body.petitions);
-        let header =
-            Header { version: PROTOCOL_VERSION, view, time_us, body: body_digest, ..self.header };
-        self.followed_by(header, Hashed::Current(Arc::new(ledger)), effects, body.entries, drift)
+        self.followed_by(proposed, Hashed::Current(Arc::new(ledger)), effects, body.entries, drift)
     }
 
     /// The child that a quorum approved, by the protocol that its header names. `None` if that
@@ -170,9 +178,8 @@ impl State {
         body: &[u8],
         drift: Drift,
     ) -> Option<Self> {
-        if header.version == PROTOCOL_VERSION {
-            let body = Body::decode(body)?;
-            return Some(self.child(header.view, header.time_us, header.body, body, drift));
+        if is_todays(header.version) {
+            return Some(self.apply(*header, Body::decode(body)?, drift));
         }
         let (ledger, replayed) = self.frozen.as_ref()?.replay(header, body)?;
         // Entries are kept for the clients that wait on them, and those of an earlier build are gone.

@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (6, "ab65f3604b97affa9a0ed9dfa8a68d55986bee1829e55eb81b5eb889f89c4491"),
+        (7, "439ec39bc635634a087a3f0ea21b78ed3a3d38ce3ed0c8a4c997d066e0a3a891"),
         "once a version is released, another digest needs another version"
     );
 }

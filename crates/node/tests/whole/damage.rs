@@ -112,9 +112,9 @@ async fn a_folder_alone_keeps_what_its_node_has_just_served_through_a_power_cut(
     assert!(served >= 40, "{served}");
 }
 
-/// A later release has none of this one's rules. The run passes snapshots, new journals and a restart.
+/// A staged program's trial reads them so. The run passes snapshots, new journals and a restart.
 #[tokio::test(start_paused = true)]
-async fn what_a_node_has_just_served_can_be_read_from_its_journal_without_executing_a_batch() {
+async fn what_a_node_has_just_served_can_be_read_from_its_journal_alone() {
     let mut cluster = Cluster::started(4);
     pass(5).await;
     let (mut served, mut before_restart) = (0, 0);

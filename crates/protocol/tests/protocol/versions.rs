@@ -42,7 +42,7 @@ fn proofs_of_earlier_protocols_hold_and_old_verdicts_take_no_reason() {
         let with_reason = Verdict { reason: Some(Reason::Disputed), ..verdict };
         assert_eq!(proof.verify(&committee, &with_reason), Err(ProofError::NotIncluded));
     }
-    for version in [2, 3, 4, 5, 6] {
+    for version in 2..=7 {
         let (vectors, committee, ..) = published(version);
         let served = &vectors["verdict_of_era_2"];
         let proof: Proof = from_value(served["proof"].clone()).unwrap();

@@ -1,4 +1,4 @@
-//! Protocols 5 and 6, whose log has the blocks of protocol 3's, answered with readings and guarded reports.
+//! Protocols 5 to 7, whose log has the blocks of protocol 3's, answered with readings and guarded reports.
 
 use super::{
     signed,
@@ -8,34 +8,107 @@ use super::{
     },
     v3::{Truth, truth},
 };
-use crate::{
-    statements::{Entry, Lanes, Pass, PassCause, Petition},
-    v3::Chance,
-};
 use lattice_protocol::*;
 use std::fmt::Write;
 
-fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
-    Entry::Report(signed(Report { validator, block, reading }))
+/// What the log of protocols 5 and 6 has in place of protocol 7's.
+mod before_7 {
+    use super::*;
+    pub(super) use crate::{
+        statements::{Entry, Pass, PassCause, Petition},
+        v3::Chance,
+    };
+
+    pub const HAS_EARLY_REPORTS: bool = false;
+
+    pub fn chance(beacon: Digest, height: u32) -> Chance {
+        Chance::new(beacon, height.into())
+    }
+
+    pub fn statement(shard: u16, slot: u32) -> crate::Block {
+        block(shard, slot)
+    }
+
+    pub fn lanes(validator: ValidatorId, seen_us: u64, count: LaneCount) -> Entry {
+        Entry::Lanes(signed(crate::statements::Lanes { validator, seen_us, count }))
+    }
+
+    pub fn withheld(_shard: u16) -> PassCause {
+        PassCause::Unavailable
+    }
 }
 
-fn consents(motion: &Petition, approvers: ValidatorId) -> (Vec<Petition>, Vec<Petition>) {
-    let (id, arrivals) = motion.motion().map(|it| (it.id(), it.arrivals())).unwrap();
-    let approve = |validator| Petition::Approval(signed(Approval { validator, motion: id }));
-    (
-        (0..approvers).map(approve).collect(),
-        arrivals.map(|(it, _)| Petition::Arrival(signed(it))).collect(),
-    )
+mod from_7 {
+    use super::*;
+    pub(super) use crate::v7::{
+        Chance,
+        statements::{Entry, Pass, PassCause, Petition},
+    };
+
+    pub const HAS_EARLY_REPORTS: bool = true;
+
+    pub fn chance(beacon: Digest, height: u32) -> Chance {
+        Chance { beacon, term: height.div_ceil(4).into(), starts_term: height % 4 == 1 }
+    }
+
+    pub fn statement(shard: u16, slot: u32) -> Manifest {
+        crate::v2::handover::recode::<Block>(&block(shard, slot)).into()
+    }
+
+    pub fn lanes(validator: ValidatorId, seen_us: u64, count: LaneCount) -> Entry {
+        Entry::Lanes(signed(Lanes { validator, seen_us, count, executor: <_>::default() }))
+    }
+
+    impl crate::v7::Ledger {
+        pub(super) fn apply(
+            &mut self,
+            now_us: u64,
+            chance: Chance,
+            entries: &[Entry],
+            skipped: &[ValidatorId],
+        ) -> crate::v7::Effects {
+            self.apply_choosing(&[], now_us, chance, entries, skipped)
+        }
+    }
+
+    pub fn withheld(shard: u16) -> PassCause {
+        if shard < 20 { PassCause::Unavailable } else { PassCause::NoData }
+    }
 }
 
 macro_rules! golden_log {
-    ($protocol:ident, $checkers:literal, $digests:literal) => {
+    ($protocol:ident, $forms:ident, $checkers:literal, $digests:literal) => {
         mod $protocol {
+            use super::$forms::{
+                Entry, HAS_EARLY_REPORTS, Pass, PassCause, Petition, chance, lanes, statement,
+                withheld,
+            };
             use super::*;
             use crate::$protocol::{
                 Ledger,
                 inheritance::{Band, OpenBlock, Phase},
             };
+
+            fn report(validator: ValidatorId, block: BlockRef, reading: Reading) -> Entry {
+                Entry::Report(signed(Report { validator, block, reading }))
+            }
+
+            fn consents(
+                motion: &Petition,
+                approvers: ValidatorId,
+            ) -> (Vec<Petition>, Vec<Petition>) {
+                let (id, arrivals) = motion.motion().map(|it| (it.id(), it.arrivals())).unwrap();
+                let approve =
+                    |validator| Petition::Approval(signed(Approval { validator, motion: id }));
+                (
+                    (0..approvers).map(approve).collect(),
+                    arrivals.map(|(it, _)| Petition::Arrival(signed(it))).collect(),
+                )
+            }
+
+            fn truth_of(open: &OpenBlock) -> Truth {
+                truth(block(open.reference.shard, open.reference.slot))
+            }
 
             /// N6
             fn restate(band: Band, rules: &Rules, reading: Reading) -> Option<Reading> {
@@ -68,7 +141,7 @@ macro_rules! golden_log {
                 validator: ValidatorId,
                 height: u32,
             ) -> Option<Entry> {
-                let (block, truth) = (open.reference, truth(open.block));
+                let (block, truth) = (open.reference, truth_of(open));
                 let (backs, is_cartel) = (open.phase == Phase::Backing, validator % 4 == 1);
                 let noise = lot(&[validator.into(), block.shard.into(), block.slot], 100);
                 let honest_ms = (300 + lot(&[block.slot], 300) + noise).into();
@@ -79,7 +152,7 @@ macro_rules! golden_log {
                     }
                     Truth::Borderline if accuser(open) == Some(validator) => (overrun(), true),
                     Truth::Borderline => (valid(if backs { 1000 } else { 1700 }), false),
-                    Truth::Withheld if !is_cartel => return pass(PassCause::Unavailable),
+                    Truth::Withheld if !is_cartel => return pass(withheld(block.shard)),
                     Truth::Flood if backs && !is_cartel => return pass(PassCause::Refused),
                     Truth::Overlong | Truth::Flood if !backs && !is_cartel => (overrun(), false),
                     Truth::Invalid if !backs => (reading(Finding::Invalid, honest_ms), false),
@@ -92,6 +165,12 @@ macro_rules! golden_log {
                 Some(match open.band {
                     _ if is_lie => report(validator, block, reading),
                     Some(band) => report(validator, block, restate(band, rules, reading)?),
+                    None if HAS_EARLY_REPORTS
+                        && !(open.evidence.is_empty() && open.held.is_empty())
+                        && lot(&[validator.into(), height], 5) == 0 =>
+                    {
+                        report(validator, block, reading.guarded())
+                    }
                     None => Entry::Reading(signed(BlockReading { validator, block, reading })),
                 })
             }
@@ -100,8 +179,9 @@ macro_rules! golden_log {
                 let shards =
                     (0..40).filter(|&shard| height == 200 || u32::from(shard) % 20 == height % 20);
                 let slots = if height == 200 { 0..4 } else { 0..1 };
-                let blocks = shards
-                    .flat_map(|shard| slots.clone().map(move |n| block(shard, height + 1000 * n)));
+                let blocks = shards.flat_map(|shard| {
+                    slots.clone().map(move |n| statement(shard, height + 1000 * n))
+                });
                 let mut entries: Vec<Entry> =
                     blocks.map(|block| Entry::Block(signed(block))).collect();
                 for validator in (0..VALIDATORS).filter(|&v| {
@@ -115,11 +195,11 @@ macro_rules! golden_log {
                 if height.is_multiple_of(15) {
                     let (validator, seen_us) = ((height % 2) as ValidatorId, ledger.now_us);
                     let count = u64::from(1 + height % 64).try_into().unwrap();
-                    entries.push(Entry::Lanes(signed(Lanes { validator, seen_us, count })));
+                    entries.push(lanes(validator, seen_us, count));
                 }
                 for open in ledger.blocks.iter() {
                     let age_s = ((ledger.now_us - open.logged_us) / SECOND) as usize;
-                    let mut asked: Vec<ValidatorId> = match (open.phase, truth(open.block)) {
+                    let mut asked: Vec<ValidatorId> = match (open.phase, truth_of(open)) {
                         (Phase::Disputed(_), Truth::Ignored) | (_, Truth::Abandoned) => Vec::new(),
                         (Phase::Checking, Truth::Borderline | Truth::Ignored)
                             if open.held.is_empty() =>
@@ -155,7 +235,7 @@ macro_rules! golden_log {
                 let motion = |validator, changes| {
                     let motion = Motion {
                         validator,
-                        serial: ledger.governance.next_serial(validator),
+                        serial: u32::from(validator == 1 && height == LEAP),
                         changes,
                     };
                     Petition::Proposal(signed(Proposal::new(motion, None, &ledger.rules)).into())
@@ -207,7 +287,7 @@ macro_rules! golden_log {
                 let mut lines = String::new();
                 for height in 1..=HEIGHTS {
                     let step_us = if height == LEAP { 3600 * SECOND } else { 650_000 };
-                    let chance = Chance::new(Digest::of(&[&height.to_be_bytes()]), height.into());
+                    let chance = chance(Digest::of(&[&height.to_be_bytes()]), height);
                     let entries = entries(&ledger, height);
                     let skipped: Vec<_> =
                         (0..VALIDATORS).filter(|&v| !is_up(v, height + 80)).collect();
@@ -230,5 +310,6 @@ macro_rules! golden_log {
     };
 }
 
-golden_log!(v5, 20, "v5.txt");
-golden_log!(v6, 29, "v6.txt");
+golden_log!(v5, before_7, 20, "v5.txt");
+golden_log!(v6, before_7, 29, "v6.txt");
+golden_log!(v7, from_7, 29, "v7.txt");

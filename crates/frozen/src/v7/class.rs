@@ -1,0 +1,142 @@
+//! What a block's votes amount to: its class (N2), or a rejection without a dispute (N3, B6, B7).
+
+use crate::v7::{
+    OpenBlock, PATIENCE_US, SECOND_US, Vote, accepting_margin, helps_refuse,
+    margins::{has_margin, is_said_by_the_honest, is_vouch},
+    rejecting_margin,
+    roster::Roster,
+    waits::long_silence_us,
+};
+use lattice_protocol::{Reading, Reason, Rules, ValidatorId};
+use serde::{Deserialize, Serialize};
+
+/// The last resort for a block that no one answers.
+pub(crate) const ABANDONED_AFTER_US: u64 = 300 * SECOND_US;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// Valid, and quick enough.
+    Short,
+    /// Invalid, too long, or not to be run.
+    Bad,
+}
+
+/// N2. `is_contested` if a short class would leave it disputed.
+pub(crate) fn of(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    is_contested: bool,
+    now_us: u64,
+) -> Option<Class> {
+    let is_backed = open.backed_us.is_some();
+    let vouchers = || voters(open).filter(|&id| is_vouch(roster, id, open.vote(id)));
+    let has_vouches = || is_backed || vouchers().count() >= rules.backers.into();
+    let refuses = |vote| helps_refuse(rules, open, vote);
+    if is_backed && has_margin(rules, open, accepting_margin(rules), Vote::is_for) {
+        Some(Class::Short)
+    } else if has_margin(rules, open, rejecting_margin(rules), refuses) {
+        Some(Class::Bad)
+    } else if open.is_parked() {
+        None
+    } else if is_contested && open.count_votes(Vote::is_for) > rules.faulty() && has_vouches() {
+        // P3: an objection must get its dispute even if no margin will come. This accepts nothing yet.
+        Some(Class::Short)
+    } else {
+        let is_deserted = || is_deserted(rules, roster, open, now_us).then_some(Class::Bad);
+        tie(rules, roster, open, now_us).or_else(is_deserted)
+    }
+}
+
+/// Whether those who had given no reading at `since_us` have had their time. On slow heights a wait
+/// for the dead would cost the block its minute.
+pub(crate) fn has_waited(
+    rules: &Rules,
+    roster: &Roster,
+    open: &OpenBlock,
+    since_us: u64,
+    now_us: u64,
+) -> bool {
+    voters(open).all(|id| open.vote(id).is_reading())
+        || now_us >= since_us + PATIENCE_US
+        || (now_us >= open.submitted_us() + PATIENCE_US
+            // One that has only refused may still be running the block.
+            && !open.votes.contains(&Vote::Refuses)
+            && are_the_silent_gone(rules, roster, open, now_us))
+}
+
+fn is_gone(rules: &Rules, roster: &Roster, validator: ValidatorId, now_us: u64) -> bool {
+    !roster.get(validator).is_heard_within(long_silence_us(rules), now_us)
+}
+
+fn are_the_silent_gone(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    voters(open).all(|id| open.vote(id) != Vote::Silent || is_gone(rules, roster, id, now_us))
+}
+
+fn voters(open: &OpenBlock) -> impl Iterator<Item = ValidatorId> {
+    open.order.validators.iter().copied()
+}
+
+/// Liars vote first, so a quorum's votes alone are not enough. Either class takes an honest vote.
+/// Those who lack the data make up that quorum, and may be against the block for all that is known.
+fn tie(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> Option<Class> {
+    has_waited(rules, roster, open, open.polled_us?, now_us).then_some(())?;
+    let [cast, ayes, approvals] =
+        [Vote::is_cast, Vote::is_for, Vote::approves].map(|it| open.count_votes(it));
+    if ayes > rules.faulty().max(cast - approvals + open.count_lacking()) {
+        Some(Class::Short)
+    } else {
+        (cast - ayes > rules.faulty()).then_some(Class::Bad)
+    }
+}
+
+/// B4. Where `n = 3f`, a block near the far limit can split a quorum into `f` and `f`. If more than can
+/// lie have found it longer than any sound machine finds a good block, P7 needs no wait for the rest.
+pub(crate) fn is_no_good_one(rules: &Rules, open: &OpenBlock, now_us: u64) -> bool {
+    let may_be_good = |&(&id, reading): &(&ValidatorId, &Reading)| {
+        open.vote(id).is_for() && 2 * reading.estimate_us() < 3 * rules.back_limit_us
+    };
+    open.polled_us.is_some_and(|polled_us| now_us >= polled_us + PATIENCE_US)
+        && open.count_votes(Vote::is_cast)
+            > rules.faulty() + open.readings.iter().filter(may_be_good).count()
+}
+
+/// All who could still vote are long gone, and it is `f` against `f`, or more than can lie are against.
+pub(crate) fn is_deserted(rules: &Rules, roster: &Roster, open: &OpenBlock, now_us: u64) -> bool {
+    let against = open.count_votes(Vote::is_against);
+    // Those who lack the data may be the honest votes that a good block needs. So they are given up only
+    // if the votes against it are more than the liars for whom the dead leave room.
+    let is_dead = |&id: &_| open.vote(id) == Vote::Silent;
+    let may_give_up = || {
+        open.count_lacking() == 0
+            || (open.count_votes(Vote::is_cast) >= rules.quorum()
+                && against + voters(open).filter(is_dead).count() > rules.faulty())
+    };
+    now_us >= (open.submitted_us() + long_silence_us(rules)).max(open.answered_us + PATIENCE_US)
+        && (against > rules.faulty() || (open.polled_us.is_some() && may_give_up()))
+        && are_the_silent_gone(rules, roster, open, now_us)
+}
+
+/// B6
+pub(crate) fn is_unavailable(rules: &Rules, open: &OpenBlock) -> bool {
+    is_said_by_the_honest(rules, open, |vote| vote == Vote::Unable)
+}
+
+/// For an undisputed block that is not short. A bad one waits for an objection until `due_us`.
+pub(crate) fn rejection(
+    rules: &Rules,
+    open: &OpenBlock,
+    due_us: Option<u64>,
+    now_us: u64,
+) -> Option<Reason> {
+    if is_unavailable(rules, open) {
+        Some(Reason::Unavailable)
+    } else if due_us.is_some_and(|due_us| now_us >= due_us) {
+        let unable = open.count_votes(|vote| vote == Vote::Unable);
+        let is_missing = 2 * unable > open.count_votes(|vote| helps_refuse(rules, open, vote));
+        Some(if is_missing { Reason::Unavailable } else { Reason::Refused })
+    } else {
+        (now_us >= open.answered_us + ABANDONED_AFTER_US && open.lapses_us().is_none())
+            .then_some(Reason::Unchecked)
+    }
+}

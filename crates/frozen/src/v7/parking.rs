@@ -1,0 +1,99 @@
+//! Blocks that wait for their data (B8, B9).
+
+use crate::v7::{
+    AlarmKind, Effects, Lapsed, Ledger, OpenBlock, SECOND_US, Vote, class::ABANDONED_AFTER_US,
+    margins::is_said_by_the_honest, waits::long_silence_us,
+};
+use lattice_protocol::{BlockRef, Rules};
+
+const LAPSES_AFTER_US: u64 = 300 * SECOND_US;
+
+impl OpenBlock {
+    /// How many have said that they wait for its data, and have not voted since.
+    pub(crate) fn count_lacking(&self) -> usize {
+        self.count_votes(|vote| vote == Vote::Lacking)
+    }
+
+    /// Any other open block will get a verdict, unless it comes to wait for its parent.
+    pub(crate) fn may_lapse(&self) -> bool {
+        self.class.is_none() && self.dispute().is_none()
+    }
+
+    pub(crate) fn is_parked(&self) -> bool {
+        self.parked_us.is_some()
+    }
+
+    /// Its age then says nothing of the lanes, and it takes no other shard's place.
+    pub(crate) fn waits_for_data(&self) -> bool {
+        self.may_lapse() && (self.is_parked() || self.is_stranded)
+    }
+
+    pub(crate) fn unpark(&mut self, now_us: u64) {
+        self.parked_for_us += self.parked_us.take().map_or(0, |since_us| now_us - since_us);
+    }
+
+    /// From when its minute counts (P5). The time for which it was parked is no part of that.
+    pub(crate) fn submitted_us(&self) -> u64 {
+        self.logged_us + self.parked_for_us
+    }
+
+    /// B9: when it lapses, as things stand. Answers do not put that off while it is parked, or liars who
+    /// give them one by one could keep its place for a day.
+    pub(crate) fn lapses_us(&self) -> Option<u64> {
+        match self.parked_us {
+            Some(since_us) => Some(since_us + LAPSES_AFTER_US.saturating_sub(self.parked_for_us)),
+            None => (self.may_lapse() && self.count_lacking() > 0)
+                .then_some(self.answered_us + ABANDONED_AFTER_US),
+        }
+    }
+}
+
+impl Ledger {
+    /// The open blocks that do not wait for their data, and so tell how the network keeps up.
+    pub(crate) fn moving_blocks(&self) -> impl Iterator<Item = &OpenBlock> + Clone {
+        self.open_blocks().filter(|open| !open.waits_for_data())
+    }
+
+    /// B8
+    pub(crate) fn review_parking(&mut self, rules: &Rules, block: &BlockRef) {
+        let (open, now_us) = (&self.blocks[block], self.now_us);
+        let is_parked =
+            open.may_lapse() && is_said_by_the_honest(rules, open, |vote| vote == Vote::Lacking);
+        let is_stranded = open.polled_us.is_some()
+            && now_us >= open.answered_us + long_silence_us(rules)
+            && open.count_lacking() > 0;
+        if is_stranded != open.is_stranded {
+            self.blocks.get_mut(block).is_stranded = is_stranded;
+        }
+        match (is_parked, self.blocks[block].parked_us) {
+            (true, None) => {
+                let open = self.blocks.get_mut(block);
+                // No one more is asked, so a tie's wait must begin anew.
+                (open.parked_us, open.polled_us) = (Some(now_us), None);
+            }
+            (false, Some(_)) => self.blocks.get_mut(block).unpark(now_us),
+            _ => {}
+        }
+    }
+
+    /// B9. A handover that waits for one of its reporters (G6) would wait anew each time that it came back.
+    pub(crate) fn lapse(&mut self, block: &BlockRef, effects: &mut Effects) {
+        let open = self.blocks.remove(block);
+        let lapsed = Lapsed::of(&open, self.now_us);
+        let is_leaving = |id| self.governance.is_leaving(id, self.now_us);
+        let may_return = !lapsed.reporters().any(is_leaving);
+        self.note_lapse(block, Some(lapsed).filter(|_| may_return), effects);
+    }
+
+    pub(crate) fn note_lapse(
+        &mut self,
+        block: &BlockRef,
+        kept: Option<Lapsed>,
+        effects: &mut Effects,
+    ) {
+        self.blocks.note_lapse(block, kept);
+        self.waive_arrears(block);
+        effects.lapsed.push(*block);
+        self.raise(AlarmKind::BadProducer, Some(block.shard), effects);
+    }
+}
