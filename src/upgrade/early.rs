@@ -1,11 +1,12 @@
-//! Keeps a program that is started by hand off the earlier release's files until the network has
-//! switched. That release could never use them again, and the node would be out until the switch.
+//! Keeps a program that is started by hand off the earlier release's files while the network still
+//! runs on that release. It could never use them again, and the node would be out until the switch.
+//! A network that has stopped is taken over, as from the releases that could not stage.
 
 use super::ratchet;
 use crate::{config::Config, signing_record};
 use anyhow::ensure;
 use lattice_link::UdpSocket;
-use lattice_node::{is_latest_era, protocol_after};
+use lattice_node::{protocol_after, runs_an_earlier_protocol};
 use lattice_protocol::{Committee, PROTOCOL_VERSION};
 use lattice_store::{FolderDisk, StoredSuccession};
 use std::{net::SocketAddr, path::Path, sync::Arc};
@@ -25,19 +26,23 @@ pub async fn refuse_before_the_switch(
     let signing = signing_record::open(config, genesis.id(), record)?;
     let disk = Arc::new(FolderDisk::open(&config.data)?.with_record(signing.path()));
     let mut socket = UdpSocket::bind(listen, genesis.genesis())?;
-    let mut asked_in = None;
+    let (mut asked_in, mut is_too_early) = (None, false);
     loop {
         let known = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &signing)?;
         if known.last().is_some_and(|last| protocol_after(last) >= PROTOCOL_VERSION) {
             return Ok(());
         }
         let era = known.current().era();
-        ensure!(
-            asked_in.replace(era) != Some(era),
-            "as far as its validators answer, the network has not switched to protocol \
-             {PROTOCOL_VERSION}, so this program has left the files to protocol {earlier}. Start that \
-             release's program, and stage this one (docs/upgrades.md)"
-        );
-        is_latest_era(known, &mut socket, rand::random()).await?;
+        if asked_in.replace(era) == Some(era) {
+            break;
+        }
+        is_too_early = runs_an_earlier_protocol(known, &mut socket, rand::random()).await?;
     }
+    ensure!(
+        !is_too_early,
+        "the network has not switched to protocol {PROTOCOL_VERSION}, and over a third of its \
+         validators run an earlier one, so this program has left the files to protocol {earlier}. \
+         Start that release's program, and stage this one (docs/upgrades.md)"
+    );
+    Ok(())
 }

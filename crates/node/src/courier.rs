@@ -23,7 +23,7 @@ mod testimony;
 mod witnessing;
 
 pub use continuation::{Continuation, PastCommittees};
-pub use era_poll::is_latest_era;
+pub use era_poll::{is_latest_era, runs_an_earlier_protocol};
 pub use letter::{Sender, Token};
 pub use testimony::Testimony;
 pub use witnessing::write_to_all_seats;
@@ -35,7 +35,7 @@ use gossip::Gossip;
 use intake::{Intake, Supplier};
 use lattice_link::Socket;
 use lattice_ordering::Ballot;
-use lattice_protocol::{Handover, Seats, ValidatorId};
+use lattice_protocol::{Handover, PROTOCOL_VERSION, Seats, ValidatorId};
 use lattice_store::{StoreError, StoredSuccession};
 use letter::{Call, Content, ENVELOPE_BYTES, Letter, MARK, Post, SEAL_VERSION};
 use locks::Locks;
@@ -232,7 +232,10 @@ impl Courier {
             Content::Continued(shown) => self.take_continuation(sender, *shown, now, socket),
             Content::CredentialWanted => self.show_credential(sender, socket),
             Content::Credential(tag) => self.take_credential((sender, from), tag),
-            Content::Parts { .. } | Content::LockWanted => {}
+            Content::Protocol(_) if !sender.is_proven => {
+                self.post().send(sender, Content::Protocol(PROTOCOL_VERSION), socket)
+            }
+            Content::Parts { .. } | Content::LockWanted | Content::Protocol(_) => {}
             Content::Word(word) => {
                 // A leaver that had to be sought out knows no address at which its calls are heard.
                 if era != self.era() && sender.is_proven && matches!(word, Word::Offer(_)) {

@@ -1,4 +1,4 @@
-//! Asks the seats which era they are in, for a node that has no link yet.
+//! Asks the seats which era they are in and which protocol they run, for a node that has no link yet.
 //!
 //! The question is a call from an era that no node is in, which any node answers at its source. The
 //! answer echoes a token that only its seat was given, so no one can answer for others.
@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{NodeError, peer::Peer, timers::SECOND};
 use lattice_link::Socket;
-use lattice_protocol::ValidatorId;
+use lattice_protocol::{PROTOCOL_VERSION, ValidatorId};
 use lattice_store::{NO_SEAT, StoredSuccession};
 use std::{collections::BTreeSet, net::SocketAddr};
 use tokio::time::Instant;
@@ -23,25 +23,70 @@ pub async fn is_latest_era(
     socket: &mut dyn Socket,
     seed: [u8; 32],
 ) -> Result<bool, NodeError> {
+    let faulty = known.current().seats().faulty();
+    let answers = poll(known, socket, seed).await?;
+    Ok(!answers.has_learned_more && answers.in_this_era.len() > faulty)
+}
+
+/// Whether so many seats run an earlier protocol that the rest could make no quorum on this one.
+pub async fn runs_an_earlier_protocol(
+    known: StoredSuccession,
+    socket: &mut dyn Socket,
+    seed: [u8; 32],
+) -> Result<bool, NodeError> {
+    let faulty = known.current().seats().faulty();
+    let Answers { in_any_era, up_to_date, .. } = poll(known, socket, seed).await?;
+    Ok(in_any_era.difference(&up_to_date).count() > faulty)
+}
+
+#[derive(Default)]
+struct Answers {
+    in_any_era: BTreeSet<ValidatorId>,
+    in_this_era: BTreeSet<ValidatorId>,
+    /// They run this protocol or a later one.
+    up_to_date: BTreeSet<ValidatorId>,
+    /// Later handovers have been stored.
+    has_learned_more: bool,
+}
+
+async fn poll(
+    known: StoredSuccession,
+    socket: &mut dyn Socket,
+    seed: [u8; 32],
+) -> Result<Answers, NodeError> {
     let committee = known.current().clone();
     let mut courier = Courier::new(None, known, seed, Instant::now());
-    let mut agreeing = BTreeSet::new();
+    let mut answers = Answers::default();
     for _ in 0..ROUNDS {
-        for seat in committee.seats().ids().filter(|seat| !agreeing.contains(seat)) {
-            let question = courier.question_for(seat);
-            committee.addresses(seat).for_each(|at| socket.send_to(seat, at, &question));
+        for seat in committee.seats().ids() {
+            let questions = [
+                (&answers.up_to_date, Content::Protocol(PROTOCOL_VERSION)),
+                (&answers.in_this_era, Content::Call(Call::default())),
+            ];
+            for (_, content) in questions.into_iter().filter(|(done, _)| !done.contains(&seat)) {
+                let question = courier.question_for(seat, content);
+                committee.addresses(seat).for_each(|at| socket.send_to(seat, at, &question));
+            }
         }
         let end = Instant::now() + SECOND;
         while Instant::now() < end {
             for (datagram, source) in &datagrams_by(end, socket).await? {
+                let answer = courier.answer_in(datagram);
+                if let Some((seat, Letter { content: Content::Protocol(theirs), .. })) = answer {
+                    answers.up_to_date.extend((theirs >= PROTOCOL_VERSION).then_some(seat));
+                    continue;
+                }
                 // A peer that is ahead is asked for its handovers.
                 courier.receive((datagram, *source), Instant::now(), socket);
-                agreeing.extend(courier.seat_that_answers_in(committee.era(), datagram));
+                if let Some((seat, Letter { era, .. })) = answer {
+                    answers.in_any_era.insert(seat);
+                    answers.in_this_era.extend((era == committee.era()).then_some(seat));
+                }
             }
         }
     }
     courier.settled(Instant::now())?;
-    Ok(courier.era() == committee.era() && agreeing.len() > committee.seats().faulty())
+    Ok(Answers { has_learned_more: courier.era() != committee.era(), ..answers })
 }
 
 /// Stands for a seat. Its token then needs neither the seat's era nor the answer's source.
@@ -50,21 +95,21 @@ fn alias_of(seat: ValidatorId) -> SocketAddr {
 }
 
 impl Courier {
-    fn question_for(&self, seat: ValidatorId) -> Vec<u8> {
+    fn question_for(&self, seat: ValidatorId, content: Content) -> Vec<u8> {
         let to = Sender { peer: Peer::At(alias_of(seat)), ..Sender::unheard(seat) };
-        self.post().write(to, u64::MAX, Content::Call(Call::default()))
+        self.post().write(to, u64::MAX, content)
     }
 
     /// Takes any bytes.
-    fn seat_that_answers_in(&self, era: u64, datagram: &[u8]) -> Option<ValidatorId> {
-        let is_answer_of = |seat: &ValidatorId| {
-            let opened = self.post().open(datagram, alias_of(*seat));
-            opened.is_some_and(|(sender, letter)| sender.is_proven && letter.era == era)
+    fn answer_in(&self, datagram: &[u8]) -> Option<(ValidatorId, Letter)> {
+        let as_answer_of = |seat: ValidatorId| {
+            let (sender, letter) = self.post().open(datagram, alias_of(seat))?;
+            sender.is_proven.then_some((seat, letter))
         };
         match Letter::unchecked(datagram)?.from {
             // It may be in doubt about its own key too.
-            NO_SEAT => self.seats().ids().find(is_answer_of),
-            seat => Some(seat).filter(is_answer_of),
+            NO_SEAT => self.seats().ids().find_map(as_answer_of),
+            seat => as_answer_of(seat),
         }
     }
 }

@@ -95,6 +95,8 @@ pub enum Content {
     /// "Strangers get no more checks, so show that the seat is yours."
     CredentialWanted,
     Credential(Digest),
+    /// The sender's. Without a token it asks for the recipient's, which 0.7.0 and earlier do not give.
+    Protocol(u16),
 }
 
 /// If the recipient knows a later era, it asks for the next handover from this part on.
