@@ -1,5 +1,6 @@
 mod crews;
 mod door;
+mod forgers;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
 #[path = "../../../ledger/tests/ledger/harness.rs"]
 mod harness;
