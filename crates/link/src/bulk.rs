@@ -110,13 +110,19 @@ impl Arrival {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Freight {
     pub reassembly: Reassembly,
     pub kept: Kept,
     arrived: VecDeque<Arrival>,
     /// Bytes that have gone out and come in.
     moved: [Limiter; 2],
+}
+
+impl Default for Freight {
+    fn default() -> Self {
+        let (kept, arrived, moved) = <_>::default();
+        Self { reassembly: Reassembly::for_data(), kept, arrived, moved }
+    }
 }
 
 impl Link {
@@ -146,7 +152,7 @@ impl Link {
         self.transmit(peer, &route, Purpose::Message(priority), bodies, socket);
         if count > 1 {
             let sending = Sending::new(size, self.last_serial(peer));
-            self.freight.kept.add(id, bulk.plain, vec![(peer, sending)], self.now);
+            self.freight.kept.add(id, bulk.plain, priority, vec![(peer, sending)], self.now);
             self.note_moved(OUT, count);
         }
     }

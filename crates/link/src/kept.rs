@@ -1,12 +1,13 @@
 //! Recent fragmented messages, kept so that lost fragments can be sent again.
 
-use crate::timers::MESSAGE_KEPT_FOR;
+use crate::{Priority, timers::MESSAGE_KEPT_FOR};
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
 use std::collections::{BTreeMap, VecDeque};
 use tokio::time::Instant;
 
-/// A full proposal for each of a leader's relays at 900 validators.
+/// A full proposal for each of a leader's relays at 900 validators. What peers can draw has as much
+/// again, so that it cannot push those out.
 pub const KEPT_BYTES: usize = 8 << 20;
 
 /// How a message went to one peer.
@@ -49,45 +50,55 @@ struct Message {
 }
 
 #[derive(Default)]
-pub struct Kept {
+struct Shelf {
     /// Oldest first.
     messages: VecDeque<Message>,
     bytes: usize,
 }
+
+/// The node's own messages, and all others.
+#[derive(Default)]
+pub struct Kept([Shelf; 2]);
 
 impl Kept {
     pub fn add(
         &mut self,
         id: u32,
         bytes: Bytes,
+        priority: Priority,
         sendings: Vec<(ValidatorId, Sending)>,
         now: Instant,
     ) {
         if !sendings.is_empty() {
-            self.bytes += bytes.len();
+            let shelf = &mut self.0[usize::from(priority != Priority::Own)];
+            shelf.bytes += bytes.len();
             let sendings = sendings.into_iter().collect();
-            self.messages.push_back(Message { id, bytes, sendings, wanted: now });
+            shelf.messages.push_back(Message { id, bytes, sendings, wanted: now });
             self.expire(now);
         }
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while let Some(oldest) = self.messages.front()
-            && (self.bytes > KEPT_BYTES || now - oldest.wanted > MESSAGE_KEPT_FOR)
-        {
-            self.bytes -= oldest.bytes.len();
-            self.messages.pop_front();
+        for shelf in &mut self.0 {
+            while let Some(oldest) = shelf.messages.front()
+                && (shelf.bytes > KEPT_BYTES || now - oldest.wanted > MESSAGE_KEPT_FOR)
+            {
+                shelf.bytes -= oldest.bytes.len();
+                shelf.messages.pop_front();
+            }
         }
     }
 
     /// `None` unless the message was sent to `peer`.
     pub fn find(&self, id: u32, peer: ValidatorId) -> Option<(Bytes, Sending)> {
-        let message = self.messages.iter().rfind(|message| message.id == id)?;
+        let message = self.0.iter().find_map(|it| it.messages.iter().rfind(|it| it.id == id))?;
         Some((message.bytes.clone(), *message.sendings.get(&peer)?))
     }
 
     pub fn resent(&mut self, id: u32, peer: ValidatorId, sending: Sending, now: Instant) {
-        if let Some(message) = self.messages.iter_mut().rfind(|message| message.id == id) {
+        let mut shelves = self.0.iter_mut();
+        if let Some(message) = shelves.find_map(|it| it.messages.iter_mut().rfind(|it| it.id == id))
+        {
             message.wanted = now;
             message.sendings.insert(peer, sending);
         }

@@ -169,7 +169,7 @@ impl Link {
             peers: (0..seats.id_space()).map(|_| Peer::default()).collect(),
             routes: Routes::new(me, seats, run.into(), now),
             next_id: run,
-            reassembly: Reassembly::default(),
+            reassembly: Reassembly::for_the_log(),
             kept: Kept::default(),
             freight: <_>::default(),
             pacer: Pacer::new(sounding::FIRST_RATE),
@@ -196,7 +196,8 @@ impl Link {
         }
         self.whereabouts.enter(&self.committee, &committee);
         (self.committee, self.secret) = (committee, secret);
-        (self.reassembly, self.kept, self.freight) = <_>::default();
+        self.reassembly = Reassembly::for_the_log();
+        (self.kept, self.freight) = <_>::default();
         self.unreadable.retain(|&peer| self.committee.seats().contains(peer));
         self.tell_addresses(socket);
     }
@@ -326,7 +327,7 @@ impl Link {
                 sendings.push((peer, kept::Sending::new(size, self.last_serial(peer))));
             }
         }
-        self.kept.add(id, message, sendings, self.now);
+        self.kept.add(id, message, priority, sendings, self.now);
     }
 
     /// Takes any bytes. Returns a message and its true sender once the message is whole.
@@ -395,12 +396,19 @@ impl Link {
         self.loss.expire(now);
         self.follow_moves(socket);
         let round_trip = |peer| self.routes.round_trip(peer);
-        let mut repairs = self.reassembly.repairs(round_trip, now);
-        repairs.extend(self.freight.reassembly.repairs(round_trip, now));
-        for Repair { peer, id, missing } in repairs {
-            let seen = self.peers[usize::from(peer)].admission.highest_serial();
-            let route = self.routes.choose(peer, now);
-            self.say(peer, &route, Control::Repair { id, seen, missing }, socket);
+        for repairs in [&mut self.reassembly, &mut self.freight.reassembly]
+            .map(|it| it.repairs(round_trip, now))
+        {
+            let mut last = None;
+            for Repair { peer, id, missing } in repairs {
+                let seen = self.peers[usize::from(peer)].admission.highest_serial();
+                let route = self.routes.choose(peer, now);
+                // One datagram of a peer's can draw many of these, so only its first goes with the votes.
+                let is_first = last.replace(peer) != Some(peer);
+                let priority = if is_first { Priority::Own } else { Priority::Asked };
+                let request = Body::Control(Control::Repair { id, seen, missing });
+                self.transmit(peer, &route, Purpose::Message(priority), [request], socket);
+            }
         }
         for errand in self.routes.tick(now) {
             match errand {
@@ -601,7 +609,8 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         let is_bulk = self.freight.kept.find(id, peer).is_some();
-        let priority = if is_bulk { Priority::Bulk } else { Priority::Asked };
+        // In the queue of new data, repairs that peers keep asking for would leave that no room.
+        let priority = if is_bulk { Priority::History } else { Priority::Asked };
         let Some((message, sending)) = self.kept(is_bulk).find(id, peer) else { return };
         if self.pacer.is_repairing(peer, id, priority) {
             return;

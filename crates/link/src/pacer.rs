@@ -6,7 +6,7 @@ use crate::{
     Limit, Limiter, Link, Socket,
     queue::{Destination, Parcel, Party, Queue},
     sounding::FIRST_RATE,
-    timers::{HISTORY_QUEUED_FOR, QUEUED_FOR, RELEASES_APART, SENT_AT_ONCE},
+    timers::{HISTORY_QUEUED_FOR, QUEUED_FOR, RELEASES_APART, SENT_AT_ONCE, SHARES_BEGIN_AFTER},
 };
 use lattice_protocol::ValidatorId;
 use std::{
@@ -21,7 +21,11 @@ use tokio::time::Instant;
 const LEAST_QUEUE_BYTES: usize = 96 << 10;
 const MOST_QUEUE_BYTES: usize = 32 << 20;
 
-/// Nothing leaves while something of an earlier priority waits.
+/// By priority, what it is sure to get of all that [`Priority::Own`] leaves. Peers can ask for more than
+/// any line carries.
+const SURE_SHARES: [f64; 4] = [0.0, 0.0, 1.0 / 8.0, 1.0 / 3.0];
+
+/// Nothing leaves while something of an earlier priority waits, except for the [`SURE_SHARES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// What the node sends of its own accord: proposals, votes and checks. They leave in
@@ -41,6 +45,8 @@ pub struct Pacer {
     sent: Limiter,
     /// By priority.
     queues: [Queue; 4],
+    /// The bytes by which each is behind its sure share, plus its [`Self::grace`].
+    owed: [f64; 4],
     /// The most that has waited or had only just left, since this was last taken.
     pub largest_burst: usize,
     /// When a release last ended in the middle of a train.
@@ -52,7 +58,15 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(rate: f64) -> Self {
         let (sent, queues, largest_burst, train_paused, has_held_up_a_train) = <_>::default();
-        Self { rate, sent, queues, largest_burst, train_paused, has_held_up_a_train }
+        Self {
+            rate,
+            sent,
+            queues,
+            owed: [0.0; 4],
+            largest_burst,
+            train_paused,
+            has_held_up_a_train,
+        }
     }
 
     pub fn push(&mut self, parcel: Parcel, priority: Priority, party: Party, now: Instant) {
@@ -76,13 +90,33 @@ impl Pacer {
     pub fn release(&mut self, now: Instant, socket: &mut dyn Socket) {
         let limit = self.limit();
         while let room @ 1.. = self.sent.room(limit, now) as usize
-            && let Some(parcel) = self.queues.iter_mut().find_map(|queue| queue.pop(room))
+            && let Some(parcel) = self.pop(room)
         {
             self.sent.spend(parcel.cost() as f64, limit, now);
             parcel.send(socket);
             self.has_held_up_a_train |= self.train_paused.is_some_and(|at| now - at > SENT_AT_ONCE);
             self.train_paused = (parcel.haste > 1 && self.waiting() > 0).then_some(now);
         }
+    }
+
+    fn pop(&mut self, room: usize) -> Option<Parcel> {
+        if let Some(own) = self.queues[Priority::Own as usize].pop(room) {
+            return Some(own);
+        }
+        let waiting = || (0..self.queues.len()).filter(|&it| !self.queues[it].is_empty());
+        let served = waiting().find(|&it| self.owed[it] > self.grace(it)).or(waiting().next())?;
+        let were_waiting = self.queues.each_ref().map(|queue| !queue.is_empty());
+        let parcel = self.queues[served].pop(room)?;
+        let cost = parcel.cost() as f64;
+        for (priority, owed) in self.owed.iter_mut().enumerate() {
+            let due = if were_waiting[priority] { SURE_SHARES[priority] * cost } else { 0.0 };
+            *owed = (*owed + due - if priority == served { cost } else { 0.0 }).max(0.0);
+        }
+        Some(parcel)
+    }
+
+    fn grace(&self, priority: usize) -> f64 {
+        SURE_SHARES[priority] * self.bytes_in(SHARES_BEGIN_AFTER)
     }
 
     pub fn next_release(&self, now: Instant) -> Option<Instant> {

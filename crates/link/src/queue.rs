@@ -1,12 +1,11 @@
-//! Datagrams that wait for the uplink, with a turn for each party that they are sent for.
+//! Datagrams that wait for the uplink, of which each party that they are sent for gets as many bytes.
 
 use crate::{DATAGRAM_BYTES, Socket};
 use bytes::Bytes;
 use lattice_protocol::ValidatorId;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
-    ops::Bound::{Excluded, Unbounded},
 };
 
 /// The headers of IPv6 and UDP, which are a quarter of a vote's packet.
@@ -62,15 +61,21 @@ impl Parcel {
 
 #[derive(Default)]
 struct Waiting {
-    /// Oldest first, and never empty.
+    /// Oldest first.
     parcels: VecDeque<Parcel>,
     cost: usize,
+    /// It moves on by the bytes that the party is sent.
+    turn: usize,
 }
 
+/// It goes by start-time fair queueing: a party that has had nothing lately is next.
 #[derive(Default)]
 pub struct Queue {
+    /// A party stays until the queue is empty, or it could begin anew after each parcel.
     parties: BTreeMap<Party, Waiting>,
-    last_served: Party,
+    /// Of the parties that have parcels.
+    turns: BTreeSet<(usize, Party)>,
+    last_turn: usize,
     cost: usize,
 }
 
@@ -79,11 +84,16 @@ impl Queue {
         self.cost
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
     pub fn parcels_of(&self, party: Party) -> impl Iterator<Item = &Parcel> {
         self.parties.get(&party).into_iter().flat_map(|waiting| &waiting.parcels)
     }
 
-    /// Once `most_cost` waits, the party with the most loses its newest, so a flood displaces only itself.
+    /// Once `most_cost` waits, the party with the most loses its newest. So each can have as much
+    /// waiting as its turns will send in the queue's time.
     pub fn push(&mut self, party: Party, parcel: Parcel, most_cost: usize) {
         while self.cost >= most_cost
             && let Some((&greediest, _)) = self.parties.iter().max_by_key(|(_, it)| it.cost)
@@ -98,21 +108,34 @@ impl Queue {
 
     /// The next party's oldest datagrams: as many as it takes to use up `room`, or to end their parcel.
     pub fn pop(&mut self, room: usize) -> Option<Parcel> {
-        let mut later = self.parties.range((Excluded(self.last_served), Unbounded));
-        let (&party, _) = later.next().or(self.parties.first_key_value())?;
-        self.last_served = party;
+        let &(turn, party) = self.turns.first()?;
+        self.last_turn = turn;
         let mut parcel = self.remove(party, VecDeque::pop_front)?;
+        let mut rest = None;
         let datagrams = (room * parcel.haste).div_ceil(with_headers(DATAGRAM_BYTES));
         if parcel.datagrams.len() > datagrams * DATAGRAM_BYTES {
             let datagrams = parcel.datagrams.split_off(datagrams * DATAGRAM_BYTES);
-            let rest = Parcel { to: parcel.to.clone(), datagrams, ..parcel };
-            self.insert(party, rest, VecDeque::push_front);
+            rest = Some(Parcel { to: parcel.to.clone(), datagrams, ..parcel });
+        }
+        let waiting = self.parties.get_mut(&party)?;
+        waiting.turn += parcel.cost();
+        if self.turns.remove(&(turn, party)) {
+            self.turns.insert((waiting.turn, party));
+        }
+        match rest {
+            Some(rest) => self.insert(party, rest, VecDeque::push_front),
+            None if self.is_empty() => *self = Self::default(),
+            None => {}
         }
         Some(parcel)
     }
 
     fn insert(&mut self, party: Party, parcel: Parcel, put: fn(&mut VecDeque<Parcel>, Parcel)) {
         let waiting = self.parties.entry(party).or_default();
+        if waiting.parcels.is_empty() {
+            waiting.turn = waiting.turn.max(self.last_turn);
+            self.turns.insert((waiting.turn, party));
+        }
         waiting.cost += parcel.cost();
         self.cost += parcel.cost();
         put(&mut waiting.parcels, parcel);
@@ -128,7 +151,7 @@ impl Queue {
         waiting.cost -= parcel.cost();
         self.cost -= parcel.cost();
         if waiting.parcels.is_empty() {
-            self.parties.remove(&party);
+            self.turns.remove(&(waiting.turn, party));
         }
         Some(parcel)
     }

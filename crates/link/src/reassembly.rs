@@ -1,6 +1,6 @@
 //! Puts fragmented messages together, and says which fragments to ask for again.
 
-use super::{Link, MAX_MESSAGE_BYTES, frame::Place};
+use super::{Link, MAX_MESSAGE_BYTES, PAYLOAD_BYTES, frame::Place};
 use crate::timers::REPAIR_RETRY;
 use bytes::Bytes;
 use lattice_protocol::{Signers, ValidatorId};
@@ -10,13 +10,16 @@ use std::{
 };
 use tokio::time::Instant;
 
-const MAX_HELD_BYTES: usize = 4 << 20;
+/// For what goes beyond the peers' own rooms.
+const SHARED_BYTES: usize = 4 << 20;
 /// What it takes to hold a fragment, beyond its payload.
 const BOOKKEEPING_BYTES: usize = 64;
 /// Each can draw repair requests of many times its size.
 const MAX_PARTIALS_PER_PEER: usize = 48;
 /// Requests in a row that bring nothing. At 30% loss, all fail once in 50,000.
 const MAX_FRUITLESS: u32 = 16;
+/// After so many, a message is the first of its sender's to give up its room.
+const FRUITLESS_TO_GIVE_WAY: u32 = 4;
 
 struct Partial {
     count: u16,
@@ -46,8 +49,12 @@ pub struct Repair {
     pub missing: Signers,
 }
 
-#[derive(Default)]
 pub struct Reassembly {
+    /// What each peer may hold whatever the others do. A third could otherwise each stay smaller than
+    /// an honest message, and together leave it no room.
+    own_room: usize,
+    /// What all hold beyond that.
+    shared: usize,
     partials: BTreeMap<(ValidatorId, u32), Partial>,
     /// The room that each peer takes.
     held: BTreeMap<ValidatorId, usize>,
@@ -56,6 +63,22 @@ pub struct Reassembly {
 }
 
 impl Reassembly {
+    /// Each peer has room for the longest message.
+    pub fn for_the_log() -> Self {
+        Self::with_own_room(MAX_MESSAGE_BYTES.div_ceil(PAYLOAD_BYTES) as u16)
+    }
+
+    /// Each peer has room for two messages, so that one may wait for its repair while the next arrives.
+    pub fn for_data() -> Self {
+        Self::with_own_room(2 * crate::bulk::most_fragments(0))
+    }
+
+    fn with_own_room(fragments: u16) -> Self {
+        let (shared, partials, held, finished) = <_>::default();
+        let own_room = usize::from(fragments) * (PAYLOAD_BYTES + BOOKKEEPING_BYTES);
+        Self { own_room, shared, partials, held, finished }
+    }
+
     /// Returns the message if this fragment completes it.
     pub fn add(
         &mut self,
@@ -100,7 +123,10 @@ impl Reassembly {
         partial.fragments.insert(place.index, payload.to_vec());
         partial.bytes += payload.len();
         (partial.touched, partial.fruitless) = (now, 0);
-        *self.held.entry(peer).or_default() += payload.len() + BOOKKEEPING_BYTES;
+        let held = self.held.entry(peer).or_default();
+        self.shared -= held.saturating_sub(self.own_room);
+        *held += payload.len() + BOOKKEEPING_BYTES;
+        self.shared += held.saturating_sub(self.own_room);
         let is_too_long = partial.bytes > MAX_MESSAGE_BYTES;
         if partial.fragments.len() < usize::from(partial.count) && !is_too_long {
             return None;
@@ -144,7 +170,9 @@ impl Reassembly {
     fn remove(&mut self, key: (ValidatorId, u32)) -> Option<Partial> {
         let partial = self.partials.remove(&key)?;
         let held = self.held.get_mut(&key.0)?;
+        self.shared -= held.saturating_sub(self.own_room);
         *held -= partial.room();
+        self.shared += held.saturating_sub(self.own_room);
         if *held == 0 {
             self.held.remove(&key.0);
         }
@@ -160,13 +188,15 @@ impl Reassembly {
         }
     }
 
-    /// The peer that takes the most room loses it, so a flood displaces only itself.
+    /// The peer that takes the most of what is shared loses its newest message, so that the older ones end.
     fn make_room(&mut self) {
-        if self.held.values().sum::<usize>() >= MAX_HELD_BYTES
+        while self.shared >= SHARED_BYTES
             && let Some((&greediest, _)) = self.held.iter().max_by_key(|(_, held)| **held)
+            && let theirs = self.partials.range((greediest, 0)..=(greediest, u32::MAX))
+            && let Some((&key, _)) =
+                theirs.max_by_key(|(_, it)| (it.fruitless >= FRUITLESS_TO_GIVE_WAY, it.began))
         {
-            self.partials.retain(|(peer, _), _| *peer != greediest);
-            self.held.remove(&greediest);
+            self.remove(key);
         }
     }
 }

@@ -107,6 +107,8 @@ pub const RELEASES_APART: Duration = ms(2);
 pub const QUEUED_FOR: Duration = secs(4);
 /// A peer that fetches history slows down at a tenth of this delay.
 pub const HISTORY_QUEUED_FOR: Duration = ms(500);
+/// A shorter burst of answers leaves whole before any data. Past that, data has its share of the uplink.
+pub const SHARES_BEGIN_AFTER: Duration = ms(30);
 /// So much of blocks' data waits in the link. It keeps the uplink busy while the loop is held up.
 pub const BULK_QUEUED_AHEAD: Duration = ms(30);
 

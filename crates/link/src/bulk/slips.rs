@@ -30,10 +30,15 @@ impl Bulk {
     }
 }
 
-#[derive(Default)]
 pub struct Slips {
     reassembly: Reassembly,
     allowances: BTreeMap<ValidatorId, [Limiter; 2]>,
+}
+
+impl Default for Slips {
+    fn default() -> Self {
+        Self { reassembly: Reassembly::for_data(), allowances: <_>::default() }
+    }
 }
 
 impl Slips {

@@ -1,3 +1,4 @@
+mod a_third;
 mod bulk;
 mod congestion;
 mod crowding;
@@ -288,13 +289,19 @@ fn unfinished_messages_displace_only_their_senders() {
     let last = message.split_off(4);
     receive(&mut us, &message, now);
     let count = (MAX_MESSAGE_BYTES / PAYLOAD_BYTES) as u16;
-    for id in 0..9 {
+    for id in 0..10 {
         let most = (1..count).map(|i| craft(&mut flooder, id, i, count, &[0; PAYLOAD_BYTES]));
-        receive(&mut us, &most.collect::<Vec<_>>(), now);
+        receive(&mut us, &most.collect::<Vec<_>>(), now + SECOND * id);
     }
+    let now = now + SECOND * 10;
     assert_eq!(receive(&mut us, &last, now).0, [vec![7; 5000]]);
-    let newest_hole = [craft(&mut flooder, 0, 0, count, &[0; PAYLOAD_BYTES])];
-    assert!(receive(&mut us, &newest_hole, now).0.is_empty(), "4.7 MB were held");
+    let holes =
+        Vec::from_iter((0..10).map(|id| craft(&mut flooder, id, 0, count, &[0; PAYLOAD_BYTES])));
+    assert_eq!(
+        receive(&mut us, &holes, now).0.len(),
+        8,
+        "what fits its own room and the shared one"
+    );
 }
 
 #[test]
