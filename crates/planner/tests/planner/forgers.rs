@@ -126,3 +126,95 @@ fn in_the_calm_only_what_goes_into_the_batch_is_checked() {
     let (Selection { entries, .. }, checks) = select(&mut pool, &net);
     assert!(!entries.is_empty() && entries.len() < 500 && checks == entries.len());
 }
+
+/// The same in every run.
+struct Dice(Cell<Digest>);
+
+impl Dice {
+    fn pick<T: Copy>(&self, all: &[T]) -> T {
+        self.0.set(Digest::of(&[&self.0.get().0]));
+        all[usize::from(self.0.get().0[0]) % all.len()]
+    }
+
+    fn reading(&self) -> Reading {
+        let extremes = [0, 1, 1_000_000, u32::MAX];
+        Reading {
+            finding: self.pick(&[
+                Finding::Valid,
+                Finding::Valid,
+                Finding::Timeout,
+                Finding::Invalid,
+            ]),
+            time_us: self.pick(&[0, 1, 400_000, u64::MAX / 2, u64::MAX]),
+            ratio_ppm: self.pick(&extremes),
+            probe_ns: self.pick(&extremes),
+        }
+    }
+}
+
+/// Overflows are checked in tests, so any that a peer can reach ends this one.
+#[test]
+fn no_offer_of_a_liars_ends_a_leader_gets_a_forgery_logged_or_keeps_a_good_block_out() {
+    for seed in 0..40u8 {
+        let (dice, mut net) = (Dice(Digest::of(&[&[seed]]).into()), Planned::new(10, 2, 5));
+        let head = Manifest::from(block(0, 0)).as_parent();
+        let mut blocks = vec![block(9, 9).reference()];
+        blocks.extend([(); 3].map(|()| net.act(Net::submit)));
+        let (mut pool, slots) = (Pool::default(), [0, 1, 2, 3, 100, u32::MAX - 1, u32::MAX]);
+        for height in 0..8 {
+            for _ in 0..30 {
+                let liar = dice.pick(&[0, 1, 2]);
+                let is_forged = dice.pick(&Vec::from_iter(0..40)) == 0;
+                let signature = if is_forged { FORGED } else { HexBytes([0; 64]) };
+                // Only a forger can speak for others. Shard 1's producer is honest.
+                let by = if is_forged {
+                    dice.pick(&[0, 5, 9, 10, u16::MAX])
+                } else {
+                    dice.pick(&[0, 1, 2])
+                };
+                let shard = if is_forged { dice.pick(&[0, 1, u16::MAX]) } else { 0 };
+                let parent = Parent { slot: dice.pick(&slots), ..head };
+                let odd = Manifest {
+                    parent: dice.pick(&[None, Some(parent)]),
+                    units: dice.pick(&[0, 1, u64::MAX]),
+                    ..block(shard, dice.pick(&[dice.pick(&slots), 200 + height])).into()
+                };
+                let odd = Signed { message: odd, signature };
+                let line = || (dice.pick(&blocks), dice.pick(&[valid(400), dice.reading()]));
+                match dice.pick(&[0, 1, 2, 3]) {
+                    0 => pool.add(liar, vec![Entry::Block(odd)]),
+                    1 => pool.add_waiting(liar, vec![(odd, dice.pick(&[0, u64::MAX]))], 0),
+                    2 => {
+                        let (block, reading) = line();
+                        let message = Report { validator: by, block, reading };
+                        pool.add(liar, vec![Entry::Report(Signed { message, signature })]);
+                    }
+                    _ => {
+                        let lines = (0..dice.pick(&[0, 1, 3, 512, 513])).map(|_| line()).collect();
+                        let message = Sheet { validator: by, front: None, lines };
+                        let (serial, is_known) =
+                            (dice.pick(&[0, u64::MAX]), dice.pick(&[true, false]));
+                        pool.add_brief(
+                            liar,
+                            BriefSheet::of(&Signed { message, signature }, serial, |_| is_known),
+                        );
+                    }
+                }
+            }
+            let good = Entry::Block(signed(block(1, 200 + height)));
+            pool.add(9, vec![good]);
+            let has_room =
+                net.planner.has_room_for(&net.net.ledger, &block(1, 200 + height).into());
+            net.planner.pace(&pool, &net.net.ledger, <_>::default());
+            let Selection { mut entries, sheets, forgers, .. } = select(&mut pool, &net).0;
+            assert!(forgers.iter().all(|&it| it < 3), "seed {seed}: {forgers:?}");
+            assert!(entries.contains(&good) || !has_room, "seed {seed}, height {height}");
+            let signatures = entries.iter().filter_map(Entry::signature);
+            assert!(
+                signatures.chain(sheets.iter().map(|it| &it.signature)).all(|it| *it != FORGED)
+            );
+            entries.extend(sheets.iter().flat_map(|it| it.message.entries()));
+            blocks.extend(net.act(|net| net.log(&entries)).logged);
+        }
+    }
+}
