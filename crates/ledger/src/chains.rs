@@ -22,7 +22,7 @@
 //!   wait for that.
 //! - **H6** A block lapses with its ancestor, and can be sent again after it. A disputed one gets
 //!   its verdict all the same, as an orphan if its ancestor is not back by then. One that lapses
-//!   from H3's wait is judged anew, and is lost if it had a report. If the ancestor is lost, or the
+//!   from H3's wait is lost if it had a report. If the ancestor is lost, or the
 //!   head has passed its slot, its descendants are orphans.
 
 use crate::{Class, Effects, Lapsed, Ledger, OpenBlock, blocks::Blocks, objects, shard::SlotState};

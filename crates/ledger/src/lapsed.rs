@@ -1,25 +1,24 @@
 //! What is kept of blocks that have lapsed, until they are sent again (B9).
 //!
-//! A lapse must undo nothing that has been said. So a block comes back with all of that or not at all:
-//! the slot of one that is forgotten stays closed.
+//! A lapse must undo no report. So a block comes back with all of them or not at all: the slot of one
+//! that is forgotten stays closed. Its votes never come back. An acceptance relies on its voters to keep
+//! the block's bytes, and they delete those of a block that has lapsed.
 //!
 //! - **B9** A block *lapses* once it has been parked for 5 minutes in all, or in place of B7's
 //!   rejection. It gets no verdict, and raises the alarm `bad-producer`. Its slot takes no other
 //!   block, but the same one can be sent again.
-//!   - It then has all its readings, reports and held objections again. Its new order is one of its
+//!   - It then has its reports and held objections again, and no votes. Its new order is one of its
 //!     height's windows, so a lapse gives liars no further try.
-//!   - The ledger keeps 32,768 such blocks, readings and reports. Beyond that, the shard that has
+//!   - The ledger keeps 32,768 such blocks and reports. Beyond that, the shard that has
 //!     most loses its oldest block. A block is also lost if a key that has reported on it is
 //!     retired. The slot of a lost block stays closed, so that no report is ever undone.
 
 use crate::{OpenBlock, WaitingBlock};
-use lattice_protocol::{
-    BlockReading, BlockRef, Digest, Evidence, Reading, Report, Rules, Signed, ValidatorId,
-};
+use lattice_protocol::{BlockRef, Digest, Evidence, Report, Signed, ValidatorId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Of blocks, readings and reports, among all shards. That is at most about 3 MB.
+/// Of blocks and reports, among all shards. That is at most about 3 MB.
 const MOST_KEPT: usize = 1 << 15;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +26,6 @@ pub struct Lapsed {
     pub digest: Digest,
     pub logged_us: u64,
     pub lapsed_us: u64,
-    readings: BTreeMap<ValidatorId, Reading>,
     evidence: Vec<Evidence>,
     held: BTreeMap<ValidatorId, Signed<Report>>,
 }
@@ -38,24 +36,20 @@ impl Lapsed {
             digest: open.reference.digest,
             logged_us: open.logged_us,
             lapsed_us: now_us,
-            readings: open.readings.clone(),
             evidence: open.evidence.clone(),
             held: open.held.clone(),
         }
     }
 
-    /// H6. Its votes have done their work, so it is judged anew when it comes back.
+    /// H6. For one that has no reports.
     pub(crate) fn bare(waiting: &WaitingBlock, lapsed_us: u64) -> Self {
         let (digest, logged_us) = (waiting.reference.digest, waiting.logged_us);
-        let (readings, evidence, held) = <_>::default();
-        Self { digest, logged_us, lapsed_us, readings, evidence, held }
+        let (evidence, held) = <_>::default();
+        Self { digest, logged_us, lapsed_us, evidence, held }
     }
 
-    pub(crate) fn restore(self, rules: &Rules, open: &mut OpenBlock) {
-        let (block, now_us) = (open.reference, open.logged_us);
-        for (validator, reading) in self.readings {
-            open.note_reading(rules, &BlockReading { validator, block, reading }, now_us);
-        }
+    pub(crate) fn restore(self, open: &mut OpenBlock) {
+        let now_us = open.logged_us;
         self.evidence.into_iter().for_each(|report| open.note_report(report, now_us));
         open.held = self.held;
     }
@@ -73,7 +67,7 @@ impl Lapsed {
     }
 
     fn size(&self) -> usize {
-        1 + self.readings.len() + self.evidence.len() + self.held.len()
+        1 + self.evidence.len() + self.held.len()
     }
 }
 
@@ -109,30 +103,31 @@ impl LapsedBlocks {
         sizes.into_iter().max_by_key(|&(_, size)| size).filter(|_| is_full).map(|(shard, _)| shard)
     }
 
-    /// G6. A retired key's vote is dropped. Its report can neither count in another era, nor be erased.
+    /// G6. A retired key's report can neither count in another era, nor be erased.
     pub fn retire_key(&mut self, validator: ValidatorId) {
-        self.0.retain(|_, lapsed| {
-            lapsed.readings.remove(&validator);
-            lapsed.reporters().all(|id| id != validator)
-        });
+        self.0.retain(|_, lapsed| lapsed.reporters().all(|id| id != validator));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use lattice_protocol::Finding;
+    use lattice_protocol::{Finding, Reading};
 
     #[test]
     fn the_shard_that_has_most_loses_its_oldest() {
         let reading = Reading { finding: Finding::Valid, time_us: 1, ratio_ppm: 1, probe_ns: 1 };
         let mut blocks = LapsedBlocks::default();
-        let mut lapse = |shard, slot: u32, readers: ValidatorId| {
-            let (digest, evidence, held) = <_>::default();
-            let readings = (0..readers).map(|id| (id, reading)).collect();
-            let lapsed =
-                Lapsed { digest, logged_us: 0, lapsed_us: slot.into(), readings, evidence, held };
-            blocks.keep(&BlockRef { shard, slot, digest }, lapsed);
+        let mut lapse = |shard, slot: u32, objectors: ValidatorId| {
+            let (digest, evidence, signature) = <_>::default();
+            let block = BlockRef { shard, slot, digest };
+            let objection =
+                |validator| Signed { message: Report { validator, block, reading }, signature };
+            let held = (0..objectors).map(|id| (id, objection(id))).collect();
+            blocks.keep(
+                &block,
+                Lapsed { digest, logged_us: 0, lapsed_us: slot.into(), evidence, held },
+            );
         };
         lapse(0, 0, 0);
         (1..=100).for_each(|slot| lapse(1, slot, 1023));

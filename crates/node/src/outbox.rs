@@ -20,6 +20,8 @@ const MAX_KEPT_FOR_LOST_BLOCKS: usize = 256;
 /// Of one shard's blocks whose parents are not in the log. Further ones only keep their places in line, so
 /// that a producer whose parents never come leaves room for the others.
 const MAX_AHEAD_OF_PARENTS: usize = 32;
+/// A leader keeps no more from one peer, and four times as many would not fit a message. The rest stay due.
+const MAX_PER_MESSAGE: usize = 1024;
 /// So many lines of a sheet fit a datagram.
 const LINES_A_DATAGRAM: usize = 64;
 
@@ -226,7 +228,11 @@ impl Outbox {
             // Our own report may be refused now, and wanted once its block has a band or a dispute.
             let may_count = pending.reply.is_some() || (pending.is_own && !is_over);
             let is_young = settled.now_us() < pending.added_us + ENTRY_KEPT_US;
-            let may_return = has_room && admissibility == Admissibility::UnknownBlock;
+            // A reading promises the block's bytes, which stay for two minutes once it has left the log.
+            let is_stale = !is_young
+                && pending.entry.as_reading().is_some()
+                && tip.admissibility(&pending.entry) == Admissibility::UnknownBlock;
+            let may_return = has_room && admissibility == Admissibility::UnknownBlock && !is_stale;
             (pending.is_own && (admissibility.may_count() || may_return))
                 || (is_young && (may_count || settled.wants(&pending.entry)))
         });
@@ -242,7 +248,7 @@ impl Outbox {
             pending.note_sent(leader, now);
             pending.entry
         };
-        due.map(send).collect()
+        due.take(MAX_PER_MESSAGE).map(send).collect()
     }
 
     pub fn has_vouch_due(&self, leader: ValidatorId, ledger: &Ledger, now: Instant) -> bool {

@@ -108,12 +108,13 @@ fn undecided(ledger: &Ledger, shard: u16, slot: u32) -> Option<Manifest> {
     ledger.undecided_line(shard, slot).next().copied()
 }
 
-/// Whether only the producer can end the block's wait.
+/// Whether only the producer can end the block's wait. No one keeps the bytes of one that has lapsed.
 pub fn are_lacking(api: &Api, block: &Manifest) -> bool {
     let settled = api.node.settled();
     let open = settled.ledger.open_block(block.shard, block.slot);
     let is_held = |content| api.node.archive().blocks().has(&(block.shard, content));
-    open.is_some_and(|it| it.waits_for_data()) && !block.contents().all(is_held)
+    let has_lapsed = settled.ledger.lapsed_block(block.shard, block.slot).is_some();
+    (has_lapsed || open.is_some_and(|it| it.waits_for_data())) && !block.contents().all(is_held)
 }
 
 /// A block's data or code

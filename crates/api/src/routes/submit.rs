@@ -49,6 +49,8 @@ pub async fn submit_block(
 ) -> Result<Receipt, ErrorBody> {
     let block = parcel.block;
     block_bytes::take(&api, client, parcel).await?;
+    // Once a lapsed block is in the log again, it looks like a new one.
+    let lacked_bytes = block_bytes::are_lacking(&api, &block.message);
     let attempt = async |deadline| {
         let receipt = take_block(&api, block, deadline).await?;
         // A client sends it again as soon as it has this answer.
@@ -65,7 +67,7 @@ pub async fn submit_block(
     {
         api.note_turned_away();
     }
-    let lacks_bytes = block_bytes::are_lacking(&api, &block.message);
+    let lacks_bytes = lacked_bytes || block_bytes::are_lacking(&api, &block.message);
     answer.map(|receipt| Receipt {
         lacks_bytes: lacks_bytes && receipt.status == Outcome::Pending,
         ..receipt

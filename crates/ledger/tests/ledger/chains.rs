@@ -199,6 +199,18 @@ fn descendants_lapse_with_their_ancestor_and_all_can_come_back() {
 }
 
 #[test]
+fn a_child_that_lapses_in_the_height_that_would_accept_it_needs_new_votes() {
+    let (mut net, blocks) = (linked(), chain(FIRST, 2));
+    send(&mut net, &blocks);
+    park(&mut net, blocks[0]);
+    let votes = Vec::from_iter((0..30).map(|id| read(id, blocks[1].reference(), valid(400))));
+    assert_eq!(net.after(300 * SECOND, &votes).lapsed.len(), 2);
+    send(&mut net, &blocks);
+    assert_eq!(endings(&approve(&mut net, &blocks[..1])), [(1, "accept")]);
+    assert_eq!(endings(&approve(&mut net, &blocks[1..])), [(2, "accept")]);
+}
+
+#[test]
 fn descendants_of_a_lapsed_block_are_orphans_once_the_head_has_passed_it() {
     let (mut net, blocks) = (linked(), chain(FIRST, 3));
     send(&mut net, &blocks[..2]);

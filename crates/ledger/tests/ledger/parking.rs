@@ -105,7 +105,7 @@ fn a_block_that_even_one_lacks_is_not_given_up_as_unchecked() {
 }
 
 #[test]
-fn what_was_logged_before_a_lapse_binds_the_block_when_it_is_sent_again() {
+fn a_report_from_before_a_lapse_binds_the_block_when_it_is_sent_again() {
     let (mut net, sent) = (Net::new(10, 1, 6), block(0, 0));
     let block = net.submit();
     let (vouch, objection) = (report(0, block, valid(300)), report(1, block, timeout()));
@@ -119,7 +119,7 @@ fn what_was_logged_before_a_lapse_binds_the_block_when_it_is_sent_again() {
         let held = Refusal::MayNotOpen.into();
         assert_eq!(standings, [Admissibility::Repeat, Admissibility::Conflicting, held]);
         let again = net.log(&[&second_versions[..], &[Entry::Block(signed(sent))]].concat());
-        let expected = [Admissibility::Conflicting, held, Admissibility::Late];
+        let expected = [Admissibility::Conflicting, held, Admissibility::Admissible];
         assert_eq!((&again.admissions[..3], again.counted), (&expected[..], vec![]));
     }
     assert_eq!(all_read(&mut net, 3..10, block, valid(400)).opened, [block]);
@@ -127,6 +127,38 @@ fn what_was_logged_before_a_lapse_binds_the_block_when_it_is_sent_again() {
     let verdict = net.log(&reports).verdicts.pop().unwrap_or_else(|| net.verdict_within(20));
     assert_eq!((verdict.decision, verdict.slashed), (Decision::Accept, vec![1]));
     assert_eq!(Entry::Report(verdict.reports[0].report(block)), vouch);
+}
+
+/// Those who had run it may have deleted its bytes since.
+#[test]
+fn no_vote_from_before_a_lapse_helps_to_accept_a_block() {
+    for vote in [read, report] {
+        let mut net = Net::new(4, 1, 3);
+        let reference = net.submit();
+        net.log(&[0, 1].map(|id| vote(id, reference, valid(100))));
+        all_lack(&mut net, 2..4, reference);
+        let_lapse(&mut net, reference);
+        assert_eq!(send(&mut net, block(0, 0)), Admissibility::Admissible);
+        all_lack(&mut net, 2..3, reference);
+        assert_waits(&mut net, 60);
+        all_lack(&mut net, 0..2, reference);
+        assert!(net.open(reference).is_parked());
+        let verdicts = all_read(&mut net, 0..3, reference, valid(100)).verdicts;
+        assert_eq!(verdicts[0].decision, Decision::Accept);
+    }
+}
+
+#[test]
+fn a_plain_vouch_from_before_a_lapse_still_costs_a_bad_blocks_backer_its_stake() {
+    let mut net = Net::new(4, 1, 3);
+    let reference = net.submit();
+    net.log(&[report(0, reference, valid(100))]);
+    all_lack(&mut net, 1..4, reference);
+    let_lapse(&mut net, reference);
+    send(&mut net, block(0, 0));
+    assert_eq!(all_read(&mut net, 1..4, reference, overrun()).verdicts, []);
+    net.log(&[1, 2, 3].map(|id| guarded(id, reference, overrun())));
+    assert_eq!(net.ledger.validator(0).stake, 0);
 }
 
 #[test]

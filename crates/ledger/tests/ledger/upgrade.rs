@@ -254,10 +254,9 @@ fn a_leaver_that_lied_under_protocol_5_is_slashed_if_it_still_has_its_seat() {
     assert!((0..5).all(|liar| is_leaver_slashed(liar, 63)));
 }
 
-/// That protocol's handover dropped its vote, and a report without one makes no backer.
+/// That protocol's handover dropped its vote, and left its report.
 #[test]
-#[should_panic(expected = "lying backers go free")]
-fn known_issue_k36_a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
+fn a_lying_backer_whose_seat_protocol_5_handed_over_is_slashed() {
     let free = Vec::from_iter((0..5).filter(|&liar| !is_leaver_slashed(liar, 64)));
     assert_eq!(free, [0; 0], "lying backers go free");
 }

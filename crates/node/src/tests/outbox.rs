@@ -7,7 +7,7 @@ use lattice_execution::Output;
 use lattice_ledger::{Admissibility, Effects, Ledger, Refusal};
 use lattice_planner::Planner;
 use lattice_protocol::{
-    Entry, Evidence, Finding, PROTOCOL_VERSION, Reading, Report, Role, Secret, Signed,
+    BlockReading, Entry, Evidence, Finding, PROTOCOL_VERSION, Reading, Report, Role, Secret, Signed,
 };
 use tokio::{
     sync::oneshot::{self, Receiver, error::TryRecvError},
@@ -155,6 +155,32 @@ fn report(slot: u32, finding: Finding, time_us: u64) -> Entry {
     let reading = Reading { finding, time_us, ratio_ppm: 1_000_000, probe_ns: 1 };
     let message = Report { validator: 0, block: message.reference(), reading };
     Entry::Report(Signed { message, signature })
+}
+
+#[test]
+fn our_vote_on_a_block_that_has_left_the_log_does_not_outlast_its_bytes() {
+    let Entry::Report(Signed { message, signature }) = report(1, Finding::Valid, 1_200_000) else {
+        unreachable!()
+    };
+    let message = BlockReading { validator: 0, block: message.block, reading: message.reading };
+    let mut outbox = Outbox::default();
+    outbox.add_own(Entry::Reading(Signed { message, signature }), 0);
+    let open = ledger(70_000_000, &[block(0, 1, 1)]);
+    review(&mut outbox, &ledger(59_000_000, &[]), &ledger(59_000_000, &[]));
+    review(&mut outbox, &ledger(69_000_000, &[]), &open);
+    review(&mut outbox, &open, &open);
+    assert_eq!(outbox.len(), 1);
+    review(&mut outbox, &ledger(71_000_000, &[]), &ledger(71_000_000, &[]));
+    assert_eq!(outbox.len(), 0);
+}
+
+#[test]
+fn all_that_is_due_goes_in_messages_that_a_leader_takes_whole() {
+    let blocks = [block(0, 1, 1)];
+    let (mut outbox, open, now) = (Outbox::default(), ledger(1, &blocks), Instant::now());
+    (0..6000).for_each(|time_us| outbox.add_own(report(1, Finding::Valid, time_us), 0));
+    let lengths = [(); 7].map(|()| outbox.due(1, &open, now).len());
+    assert_eq!(lengths, [1024, 1024, 1024, 1024, 1024, 880, 0]);
 }
 
 #[test]
