@@ -25,7 +25,9 @@
 //!   from H3's wait is lost if it had a report. If the ancestor is lost, or the
 //!   head has passed its slot, its descendants are orphans.
 
-use crate::{Class, Effects, Lapsed, Ledger, OpenBlock, blocks::Blocks, objects, shard::SlotState};
+use crate::{
+    Class, Effects, Lapsed, Ledger, OpenBlock, blocks::Blocks, objects, shard::SlotState, steps,
+};
 use lattice_protocol::{BlockRef, Evidence, HeadChange, Manifest, Parent};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -87,6 +89,10 @@ impl Blocks {
         self.chains.get(&shard)?.waiting.get(&slot)
     }
 
+    pub fn all_waiting(&self) -> impl Iterator<Item = &WaitingBlock> {
+        self.chains.values().flat_map(|chain| chain.waiting.values()).inspect(steps::note)
+    }
+
     /// H3
     pub fn has_room_to_wait(&self, shard: u16) -> bool {
         self.chains.get(&shard).is_none_or(|chain| {
@@ -123,7 +129,7 @@ impl Blocks {
             Some(parent) if head.is_some() && self.is_undecided(block.shard, &parent) => {
                 cut_off.get(&(block.shard, parent.slot)).copied().unwrap_or(Link::Behind)
             }
-            Some(parent) if self.lacks_parent(block) && self.has_lapsed(block.shard, &parent) => {
+            Some(parent) if self.has_lapsed(block.shard, &parent) && self.lacks_parent(block) => {
                 Link::Lapsed
             }
             _ => Link::Orphan,
@@ -162,7 +168,7 @@ impl Ledger {
 
     /// By shard and slot.
     pub fn waiting_blocks(&self) -> impl Iterator<Item = &WaitingBlock> {
-        self.blocks.chains.values().flat_map(|chain| chain.waiting.values())
+        self.blocks.all_waiting()
     }
 
     pub fn waiting_block(&self, shard: u16, slot: u32) -> Option<&WaitingBlock> {
@@ -214,12 +220,18 @@ impl Ledger {
             }
             self.advance(block, link, effects);
         }
+        // Only now, or a child whose parent had just been forgotten would be taken for an orphan.
+        if !effects.lapsed.is_empty() {
+            Arc::make_mut(&mut self.blocks.lapsed).trim();
+        }
+        self.waive_arrears(effects);
     }
 
     /// H3
     pub(crate) fn keep_waiting(&mut self, open: &OpenBlock) {
         let OpenBlock { block, reference, logged_us, .. } = *open;
         let waiting = WaitingBlock { block, reference, logged_us, reports: open.evidence.clone() };
+        self.blocks.tallies.note_room(block.shard, waiting.room());
         self.blocks.chain_mut(block.shard).waiting.insert(block.slot, waiting);
     }
 
@@ -227,6 +239,7 @@ impl Ledger {
         if link == Link::Behind {
             return;
         }
+        self.blocks.tallies.note_change();
         let waiting = self.blocks.chain_mut(block.shard).waiting.remove(&block.slot);
         let waiting = waiting.expect("the caller has just found it");
         if link == Link::Lapsed {

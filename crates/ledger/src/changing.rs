@@ -55,7 +55,7 @@ impl Ledger {
         self.rules = self.rules.after(changes);
         self.roster.make_room(&self.seats);
         self.ratios.make_room(&self.seats);
-        changes.iter().filter_map(Change::retires_keys).for_each(|seat| self.drop_votes(seat));
+        self.drop_votes(&changes.iter().filter_map(Change::retires_keys).collect());
         changes.iter().for_each(|change| self.enact(change));
         if self.seats != former {
             self.orders.refit_lists(&former, &self.seats);

@@ -9,17 +9,20 @@
 //!   block, but the same one can be sent again.
 //!   - It then has its reports and held objections again, and no votes. Its new order is one of its
 //!     height's windows, so a lapse gives liars no further try.
-//!   - The ledger keeps 32,768 such blocks and reports. Beyond that, the shard that has
+//!   - The ledger keeps 65,536 such blocks and reports. Beyond that, the shard that has
 //!     most loses its oldest block. A block is also lost if a key that has reported on it is
 //!     retired. The slot of a lost block stays closed, so that no report is ever undone.
 
-use crate::{OpenBlock, WaitingBlock};
-use lattice_protocol::{BlockRef, Digest, Evidence, Report, Signed, ValidatorId};
+use crate::{OpenBlock, WaitingBlock, steps};
+use lattice_protocol::{BlockRef, Digest, Evidence, Report, Signed, Signers, ValidatorId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
-/// Of blocks and reports, among all shards. That is at most about 3 MB.
-const MOST_KEPT: usize = 1 << 15;
+/// Of blocks and reports, among all shards. That is at most about 8 MB, and holds all that E9 lets wait in a few shards.
+pub(crate) const MOST_KEPT: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lapsed {
@@ -84,28 +87,42 @@ impl LapsedBlocks {
         self.0.remove(&(block.shard, block.slot))
     }
 
-    /// The shard that has most gives way, so no producer can push out another's.
+    /// Call [`Self::trim`] after a height's last.
     pub fn keep(&mut self, block: &BlockRef, lapsed: Lapsed) {
         self.0.insert((block.shard, block.slot), lapsed);
-        while let Some(shard) = self.shard_to_trim() {
-            let own = self.0.range((shard, 0)..=(shard, u32::MAX));
-            let (&oldest, _) = own.min_by_key(|(_, it)| it.lapsed_us).expect("it has most");
-            self.0.remove(&oldest);
-        }
     }
 
-    fn shard_to_trim(&self) -> Option<u16> {
-        let mut sizes = BTreeMap::<u16, usize>::new();
-        for (&(shard, _), lapsed) in &self.0 {
-            *sizes.entry(shard).or_default() += lapsed.size();
+    /// The shard that has most gives way, so no producer can push out another's. Of blocks that lapsed
+    /// together the latest slots go first, since a chain is of no use without its start.
+    pub fn trim(&mut self) {
+        let total: usize = self.0.values().inspect(steps::note).map(Lapsed::size).sum();
+        let mut excess = total.saturating_sub(MOST_KEPT);
+        if excess == 0 {
+            return;
         }
-        let is_full = sizes.values().sum::<usize>() > MOST_KEPT;
-        sizes.into_iter().max_by_key(|&(_, size)| size).filter(|_| is_full).map(|(shard, _)| shard)
+        let mut shards = BTreeMap::<u16, (usize, BinaryHeap<_>)>::new();
+        for (&(shard, slot), lapsed) in self.0.iter().inspect(steps::note) {
+            let (size, by_age) = shards.entry(shard).or_default();
+            *size += lapsed.size();
+            by_age.push((Reverse(lapsed.lapsed_us), slot));
+        }
+        let mut largest = BinaryHeap::from_iter(shards.iter().map(|(&id, it)| (it.0, id)));
+        while excess > 0 {
+            let (size, shard) = largest.pop().expect("some shard has the excess");
+            let oldest = shards.get_mut(&shard).and_then(|(_, by_age)| by_age.pop());
+            let lost = oldest.and_then(|(_, slot)| self.0.remove(&(shard, slot)));
+            let freed = lost.expect("it has most").size();
+            largest.push((size - freed, shard));
+            excess = excess.saturating_sub(freed);
+        }
     }
 
     /// G6. A retired key's report can neither count in another era, nor be erased.
-    pub fn retire_key(&mut self, validator: ValidatorId) {
-        self.0.retain(|_, lapsed| lapsed.reporters().all(|id| id != validator));
+    pub fn retire_keys(&mut self, leavers: &Signers) {
+        self.0.retain(|_, lapsed| {
+            steps::note(lapsed);
+            !lapsed.reporters().any(|id| leavers.contains(id))
+        });
     }
 }
 
@@ -131,7 +148,8 @@ mod tests {
         };
         lapse(0, 0, 0);
         (1..=100).for_each(|slot| lapse(1, slot, 1023));
+        blocks.trim();
         let kept = Vec::from_iter(blocks.0.into_keys());
-        assert_eq!(kept, Vec::from_iter([(0, 0)].into_iter().chain((70..=100).map(|it| (1, it)))));
+        assert_eq!(kept, Vec::from_iter([(0, 0)].into_iter().chain((38..=100).map(|it| (1, it)))));
     }
 }

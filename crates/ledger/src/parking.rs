@@ -106,7 +106,6 @@ impl Ledger {
         effects: &mut Effects,
     ) {
         self.blocks.note_lapse(block, kept);
-        self.waive_arrears(block);
         effects.lapsed.push(*block);
         self.raise(AlarmKind::BadProducer, Some(block.shard), effects);
     }

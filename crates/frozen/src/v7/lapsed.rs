@@ -67,7 +67,7 @@ impl Lapsed {
 
 /// By shard and slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LapsedBlocks(BTreeMap<(u16, u32), Lapsed>);
+pub struct LapsedBlocks(pub BTreeMap<(u16, u32), Lapsed>);
 
 impl LapsedBlocks {
     pub(crate) fn get(&self, shard: u16, slot: u32) -> Option<&Lapsed> {

@@ -18,7 +18,8 @@ pub const PAGE_BYTES: usize = 128 << 10;
 pub const MAX_PAGE_VERDICTS: u64 = 2000;
 /// A page may run a little past its length, and then by one more verdict or batch.
 const MAX_PAGE_BYTES: usize = 1 << 20;
-pub const MAX_SNAPSHOT_BYTES: usize = 32 << 20;
+/// With room for its head, and for the verdicts' frontier.
+pub const MAX_SNAPSHOT_BYTES: usize = lattice_ledger::MAX_LEDGER_BYTES + (1 << 20);
 /// Up to this many heights before a snapshot are replayed, not skipped.
 pub const REPLAYED_HEIGHTS: u64 = 16;
 
