@@ -4,15 +4,40 @@ use std::{fs, io, time::Duration};
 
 /// Fields 3 and up of proc_pid_stat(5). The name before them may hold anything.
 fn stat_fields(folder: &str) -> Option<Vec<String>> {
-    let stat = fs::read_to_string(format!("{folder}/stat")).ok()?;
-    Some(stat.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
+    let stat = fs::read(format!("{folder}/stat")).ok()?;
+    Some(
+        String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect(),
+    )
 }
 
+/// Of all its threads, ended ones included, until it has been waited for.
+#[expect(unsafe_code, reason = "no safe interface has another process's clock")]
 pub fn cpu_time(pid: u32) -> Option<Duration> {
-    let fields = stat_fields(&format!("/proc/{pid}"))?;
-    let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
-    let cpu_ms = (ticks(14)? + ticks(15)?) * 1000 / rustix::param::clock_ticks_per_second();
-    Some(Duration::from_millis(cpu_ms))
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: Each call writes only the variable that it is given.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// What a process takes from its machine.
+pub struct Footprint {
+    pub threads: u64,
+    /// The memory that it uses and that no file on a disk backs.
+    pub bytes: u64,
+}
+
+pub fn footprint(pid: u32) -> Option<Footprint> {
+    // It has the process's name, which need not be text.
+    let status = fs::read(format!("/proc/{pid}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let field = |name| -> Option<u64> {
+        status.lines().find_map(|it| it.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+    };
+    let kib: u64 = ["RssAnon:", "RssShmem:", "VmSwap:"].into_iter().filter_map(field).sum();
+    Some(Footprint { threads: field("Threads:")?, bytes: kib << 10 })
 }
 
 /// By a signal or a debugger.

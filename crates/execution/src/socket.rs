@@ -64,7 +64,8 @@ impl PacketSocket {
         decode(&packet[..length])
     }
 
-    /// For [`Self::receive_with_files`]. Only the node can send any.
+    /// For [`Self::receive_with_files`]. Only the node can send any. It does not wait for room, since a child
+    /// that reads each packet before it answers always leaves some.
     pub fn send_with_files(&self, message: &impl Serialize, files: Files<&File>) -> io::Result<()> {
         let packet = encode(&(message, files.map(|file| file.is_some())))?;
         let files = Vec::from_iter(files.into_iter().flatten().map(File::as_fd));
@@ -73,7 +74,8 @@ impl PacketSocket {
         if !files.is_empty() {
             extras.push(SendAncillaryMessage::ScmRights(&files));
         }
-        let send = || sendmsg(&self.0, &[IoSlice::new(&packet)], &mut extras, SendFlags::NOSIGNAL);
+        let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
+        let send = || sendmsg(&self.0, &[IoSlice::new(&packet)], &mut extras, flags);
         Ok(rustix::io::retry_on_intr(send).map(drop)?)
     }
 

@@ -2,7 +2,8 @@
 //! its own readers allow, and drops what finds no room.
 
 use std::{
-    io::{self, PipeReader, PipeWriter, Write},
+    io::{self, Write},
+    os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Command, Stdio},
     sync::{
         Arc,
@@ -13,28 +14,29 @@ use std::{
 };
 
 const MOST_QUEUED_BYTES: usize = 4 << 20;
-/// All that a pipe holds, so that a read splits no line.
-const PIPE_BYTES: usize = 64 << 10;
+/// All that a socket usually holds, so that a read splits no line.
+const SOCKET_BYTES: usize = 256 << 10;
 
 /// Its threads end once it and the children have gone.
 #[derive(Clone)]
-pub struct Relay(Arc<[PipeWriter; 2]>);
+pub struct Relay(Arc<[OwnedFd; 2]>);
 
 impl Relay {
     pub fn start() -> io::Result<Self> {
-        Ok(Self(Arc::new([pipe_to(io::stdout())?, pipe_to(io::stderr())?])))
+        Ok(Self(Arc::new([socket_to(io::stdout())?.into(), socket_to(io::stderr())?.into()])))
     }
 
     pub fn attach(&self, mut command: Command) -> Command {
         // Without a file to spare, the command will not start either.
-        let end = |pipe: &PipeWriter| pipe.try_clone().map_or(Stdio::null(), Stdio::from);
+        let end = |socket: &OwnedFd| socket.try_clone().map_or(Stdio::null(), Stdio::from);
         command.stdout(end(&self.0[0])).stderr(end(&self.0[1]));
         command
     }
 }
 
-fn pipe_to(mut output: impl Write + Send + 'static) -> io::Result<PipeWriter> {
-    let ((reader, writer), (queue, chunks)) = (io::pipe()?, mpsc::channel::<Vec<u8>>());
+/// A child could open a pipe's other end through `/proc/self/fd`, and take the other children's output.
+fn socket_to(mut output: impl Write + Send + 'static) -> io::Result<UnixStream> {
+    let ((reader, writer), (queue, chunks)) = (UnixStream::pair()?, mpsc::channel::<Vec<u8>>());
     let queued = Arc::new(AtomicUsize::new(0));
     let unwritten = queued.clone();
     thread::Builder::new().name("relay-out".into()).spawn(move || {
@@ -47,10 +49,10 @@ fn pipe_to(mut output: impl Write + Send + 'static) -> io::Result<PipeWriter> {
     Ok(writer)
 }
 
-fn drain(pipe: PipeReader, queue: &Sender<Vec<u8>>, queued: &AtomicUsize) {
-    let mut chunk = vec![0; PIPE_BYTES];
+fn drain(socket: UnixStream, queue: &Sender<Vec<u8>>, queued: &AtomicUsize) {
+    let mut chunk = vec![0; SOCKET_BYTES];
     while let Ok(bytes @ 1..) =
-        rustix::io::retry_on_intr(|| rustix::io::read(&pipe, &mut chunk[..]))
+        rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut chunk[..]))
     {
         if queued.load(Relaxed) < MOST_QUEUED_BYTES {
             queued.fetch_add(bytes, Relaxed);
@@ -63,11 +65,19 @@ fn drain(pipe: PipeReader, queue: &Sender<Vec<u8>>, queued: &AtomicUsize) {
 fn output_is_passed_on_and_a_full_or_closed_pipe_holds_no_writer_up() {
     use std::io::Read;
     let (mut reader, output) = io::pipe().unwrap();
-    let (mut child, mut first) = (pipe_to(output).unwrap(), [0; 5]);
+    let (mut child, mut first) = (socket_to(output).unwrap(), [0; 5]);
     child.write_all(b"first").unwrap();
     child.write_all(&vec![0; 3 * MOST_QUEUED_BYTES]).unwrap();
     reader.read_exact(&mut first).unwrap();
     assert_eq!(&first, b"first");
     drop(reader);
     child.write_all(&vec![0; 3 * MOST_QUEUED_BYTES]).unwrap();
+}
+
+#[test]
+fn no_child_can_open_the_shared_output_to_read_it() {
+    use std::os::fd::AsRawFd;
+    for end in Relay::start().unwrap().0.iter() {
+        assert!(std::fs::File::open(format!("/proc/self/fd/{}", end.as_raw_fd())).is_err());
+    }
 }

@@ -187,7 +187,7 @@ fn try_out(method: &str, way: &str, seed: u64) {
             scope.spawn(move || {
                 thread::sleep(after);
                 let is_good = kind == GOOD || !is_deadly;
-                if !is_good && (method, way) == ("prepare", "sleep") {
+                if !is_good && (way == "sleep" || way.ends_with("error")) {
                     return network.assert_parks(shard, slot, kind);
                 }
                 assert_eq!(

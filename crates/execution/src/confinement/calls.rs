@@ -78,7 +78,10 @@ pub fn enforce() -> Result<(), LocalError> {
     let mut absent = Rules::from_iter(TUNING.iter().copied().chain(RECENT).map(always));
     let is_other = PROCESS_CONTROLS.map(|control| argument(0, SeccompCmpOp::Ne, control));
     absent.insert(SYS_prctl, all_of(is_other)?);
-    let mut known = with_some_arguments()?;
+    // It can reach any process. musl aborts by it, and goes on to crash where that fails.
+    let me = std::process::id() as c_int;
+    absent.insert(SYS_tkill, all_of([argument(0, SeccompCmpOp::Ne, me)])?);
+    let mut known = with_some_arguments(me)?;
     let unconditional = [WITH_ANY_ARGUMENTS, OF_THIS_PROCESSOR].concat().into_iter();
     known.extend(unconditional.chain(absent.keys().copied()).map(always));
     // The strictest filter decides. The second forbids adding any.
@@ -110,9 +113,8 @@ fn one_of(index: u8, values: &[c_int]) -> Result<Vec<SeccompRule>, BackendError>
 }
 
 /// Those that could otherwise reach another process, or change a file.
-fn with_some_arguments() -> Result<Rules, BackendError> {
+fn with_some_arguments(me: c_int) -> Result<Rules, BackendError> {
     use SeccompCmpOp::{Eq, MaskedEq, Ne};
-    let me = std::process::id() as c_int;
     let is_thread = argument(0, MaskedEq((CLONE_THREAD | CLONE_NEWNET) as u64), CLONE_THREAD);
     let only_reads = argument(2, MaskedEq(WRITING as u64), 0);
     let sets_no_limit = SeccompCondition::new(2, SeccompCmpArgLen::Qword, Eq, 0);

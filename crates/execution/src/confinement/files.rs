@@ -44,6 +44,15 @@ fn identity_at(path: &Path) -> Option<Identity> {
     path.metadata().ok().as_ref().map(identity)
 }
 
+/// Whether one of the file's names lies beneath this folder.
+fn has_link_to(folder: &Path, file: &Metadata) -> bool {
+    folder.read_dir().into_iter().flatten().flatten().any(|entry| {
+        entry.metadata().is_ok_and(|it| {
+            identity(&it) == identity(file) || (it.is_dir() && has_link_to(&entry.path(), file))
+        })
+    })
+}
+
 struct Grant {
     path: PathBuf,
     /// `None` if nothing is there. It stays open, or the kernel could make a part of `/proc` anew,
@@ -86,7 +95,10 @@ impl Grants {
             let holders = real.iter().flat_map(|it| it.ancestors()).filter_map(identity_at);
             let holders = Vec::from_iter(holders);
             let holds = |it: &&Grant| it.identity().is_some_and(|it| holders.contains(&it));
-            if let Some(grant) = self.all().find(holds) {
+            let linked = path.metadata().ok().filter(|it| it.is_file() && it.nlink() > 1);
+            let links =
+                |it: &&Grant| linked.as_ref().is_some_and(|file| has_link_to(&it.path, file));
+            if let Some(grant) = self.all().find(holds).or_else(|| self.named.iter().find(links)) {
                 let (readable, path) = (grant.path.display(), path.display());
                 return Err(format!(
                     "a block's code could read {path}, since it may read `{readable}`. Keep the \

@@ -1,7 +1,7 @@
 //! Prepares a block's code as a validator would, with this machine as the reference.
 
 use super::{Breach, breach};
-use crate::{Enclosed, Executor, Input, Preparer, preparing::Failure};
+use crate::{Enclosed, Executor, Input, Preparer, trouble::Trouble};
 use lattice_protocol::Manifest;
 
 /// Gives what it found too, if the block names code.
@@ -24,7 +24,7 @@ pub fn check<E: Executor>(
             Ok((Input::of(manifest, [data, Some(prepared)]), Some(found)))
         }
         (Ok(None), _) => breach("`prepare` finds the code invalid".into(), "Check valid code."),
-        (Err(failure @ Failure::Missing(_)), _) => breach(
+        (Err(failure), _) if failure.trouble() == Trouble::Forbidden => breach(
             failure.to_string(),
             "Let `prepare` read nothing but its code and what `readable` names, and write nothing.",
         ),

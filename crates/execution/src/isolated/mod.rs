@@ -2,6 +2,7 @@
 //! crash or hang cannot hurt the node. The [`Stopwatch`](crate::Stopwatch) goes with it, so a slice
 //! costs one round trip, and none of that counts as the block's time.
 
+mod account;
 mod once;
 mod process;
 mod serve;
@@ -35,7 +36,7 @@ const FIRST_START_AWAITED: Duration = Duration::from_secs(2);
 const IDLE_WORKERS_LOOK: Duration = Duration::from_millis(500);
 const STARTING_WORKERS_LOOK: Duration = Duration::from_millis(10);
 
-/// The block has crashed the executor twice or hung it in a short call, and will not be run here again. That may
+/// The block has crashed the executor twice or computed past the limit in a short call, and will not be run here again. That may
 /// be this machine's fault, so it is a reason to pass and never to object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the executor {0} on this block")]
@@ -139,6 +140,10 @@ impl Meter for Isolated {
     }
 
     fn samples(&self) -> bool {
+        true
+    }
+
+    fn spends_its_time(&self) -> bool {
         true
     }
 

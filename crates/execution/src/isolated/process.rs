@@ -2,13 +2,14 @@
 
 use super::{
     Cause,
-    wire::{Answer, Reply, Request},
+    wire::{Reply, Request},
 };
 use crate::{
     child::Child,
     confinement::{LastWords, Said, UPGRADE_STEP, pass_on_no_files},
     procfs,
     socket::{Files, PacketSocket},
+    trouble::Trouble,
 };
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use serde::{Serialize, de::DeserializeOwned};
@@ -17,11 +18,21 @@ use std::{
     io::{self, ErrorKind},
     os::unix::process::ExitStatusExt,
     process::Command,
-    time::Duration,
+    sync::LazyLock,
+    thread,
+    time::{Duration, Instant},
 };
 
 /// How often a worker that has not answered is looked at. Ordinary calls end sooner.
 pub const LOOK: Duration = Duration::from_millis(100);
+/// Room for a few pools with a thread for each core.
+static MOST_THREADS: LazyLock<u64> =
+    LazyLock::new(|| 256 + 4 * thread::available_parallelism().map_or(1, |it| it.get() as u64));
+/// Beyond `MEMORY_LIMIT`, for the first stack and for what is handed to it beside its runs.
+const SPARE_BYTES: u64 = 64 << 20;
+/// No program's fault raises these.
+const FROM_OUTSIDE: [i32; 5] =
+    [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIGHUP, libc::SIGQUIT];
 
 /// Time in which a worker waits for a core, or in which the whole machine is paused, is neither.
 #[derive(Clone, Copy, Default)]
@@ -40,13 +51,25 @@ impl From<Duration> for CallTime {
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("the executor {cause}: {detail}")]
 pub struct Death {
-    /// Whether it hung by computing. That says something of the block, and a sleep does not.
-    pub has_computed: bool,
+    pub(crate) trouble: Trouble,
     pub cause: Cause,
     pub detail: String,
 }
 
 impl Death {
+    pub(super) fn by_crash(detail: String) -> Self {
+        Self { trouble: Trouble::Crashed, cause: Cause::Abort, detail }
+    }
+
+    pub(super) fn by_stall(cause: Cause, detail: String) -> Self {
+        Self { trouble: Trouble::Stalled, cause, detail }
+    }
+
+    /// Whether it hung by computing.
+    pub(super) fn has_computed(&self) -> bool {
+        self.trouble == Trouble::Excessive
+    }
+
     /// A hang outside a run's own calls may be the executor's doing, so it gets a crash's second try.
     pub(super) fn during(self, request: &Request) -> Self {
         let detail = match (self.cause, request) {
@@ -64,7 +87,7 @@ impl From<LastWords> for Death {
             LastWords::Unconfinable(detail) => (Cause::Unconfinable, detail),
             LastWords::Forbidden(detail) => (Cause::Trespass, detail),
         };
-        Self { cause, has_computed: false, detail }
+        Self { trouble: Trouble::Forbidden, cause, detail }
     }
 }
 
@@ -72,7 +95,11 @@ impl From<LastWords> for Death {
 pub struct Process {
     child: Child,
     pub line: PacketSocket,
-    pub cpu_ns: u64,
+    /// As the latest look found it.
+    cpu_time: Duration,
+    /// The memory that it may use. `RLIMIT_DATA` counts neither shared memory nor stacks.
+    pub most_bytes: u64,
+    weighed: Instant,
     /// What the looks at the latest call have seen.
     pub spent: CallTime,
 }
@@ -82,7 +109,8 @@ impl Process {
         pass_on_no_files(&mut command);
         let (child, line) = Child::start(command)?;
         set_socket_timeout(&line.0, Timeout::Recv, Some(LOOK))?;
-        Ok(Self { child, line, cpu_ns: 0, spent: CallTime::default() })
+        let (cpu_time, spent) = Default::default();
+        Ok(Self { child, line, cpu_time, most_bytes: u64::MAX, weighed: Instant::now(), spent })
     }
 
     pub fn call(
@@ -91,7 +119,7 @@ impl Process {
         files: Files<&File>,
         limits: CallTime,
     ) -> Result<Reply, Death> {
-        self.ask(request, files, limits).and_then(|answer| self.reply_in(answer))
+        self.ask(request, files, limits).and_then(unless_panicked)
     }
 
     pub fn ask<T: DeserializeOwned>(
@@ -117,47 +145,63 @@ impl Process {
     }
 
     pub fn await_reply(&mut self, limits: CallTime) -> Result<Reply, Death> {
-        self.await_packet(limits).and_then(|answer| self.reply_in(answer))
-    }
-
-    fn reply_in(&mut self, (reply, cpu_ns): Answer) -> Result<Reply, Death> {
-        if let Reply::Panicked(detail) = reply {
-            return Err(Death { cause: Cause::Panic, has_computed: false, detail });
-        }
-        self.cpu_ns = cpu_ns;
-        Ok(reply)
+        self.await_packet(limits).and_then(unless_panicked)
     }
 
     fn await_packet<T: DeserializeOwned>(&mut self, limits: CallTime) -> Result<T, Death> {
         let mut first_look = None;
         self.spent = CallTime::default();
         loop {
-            if let Some(packet) = self.receive()? {
+            let (packet, cpu) = (self.receive()?, self.cpu_time());
+            self.weigh()?;
+            if let Some(packet) = packet {
                 return Ok(packet);
             }
             let (pid, spent) = (self.child.id, &mut self.spent);
             let is_runnable = procfs::runnable_threads(pid).is_ok_and(|threads| threads > 0);
-            let cpu = procfs::cpu_time(pid).unwrap_or_default();
-            self.cpu_ns = self.cpu_ns.max(cpu.as_nanos() as u64);
             spent.asleep += if is_runnable { Duration::ZERO } else { LOOK };
             spent.computing = cpu.saturating_sub(*first_look.get_or_insert(cpu));
-            let has_computed = spent.computing > limits.computing;
-            let (cause, detail) = if has_computed {
-                (Cause::Hang, format!("one call computed for over {:.1?}", limits.computing))
-            } else if spent.asleep <= limits.asleep {
-                continue;
-            } else if procfs::is_stopped(pid) {
-                (Cause::Abort, format!("its worker was stopped for over {:.1?}", limits.asleep))
-            } else {
-                (Cause::Hang, format!("one call slept for over {:.1?}", limits.asleep))
-            };
-            return Err(Death { cause, detail, has_computed });
+            if spent.computing > limits.computing {
+                let detail = format!("one call computed for over {:.1?}", limits.computing);
+                return Err(Death { trouble: Trouble::Excessive, cause: Cause::Hang, detail });
+            }
+            if spent.asleep > limits.asleep {
+                let (cause, what) = match procfs::is_stopped(pid) {
+                    true => (Cause::Abort, "its worker was stopped"),
+                    false => (Cause::Hang, "one call slept"),
+                };
+                return Err(Death::by_stall(
+                    cause,
+                    format!("{what} for over {:.1?}", limits.asleep),
+                ));
+            }
         }
     }
 
+    /// Fails if it takes too much from the machine. It looks only once in a [`LOOK`].
+    pub fn weigh(&mut self) -> Result<(), Death> {
+        if self.weighed.elapsed() < LOOK {
+            return Ok(());
+        }
+        self.weighed = Instant::now();
+        let excess = match procfs::footprint(self.child.id) {
+            Some(it) if it.threads > *MOST_THREADS => format!("over {} threads", *MOST_THREADS),
+            Some(it) if it.bytes > self.most_bytes.saturating_add(SPARE_BYTES) => {
+                "more memory than `MEMORY_LIMIT`".into()
+            }
+            _ => return Ok(()),
+        };
+        Err(Death::by_crash(format!("its worker had {excess}")))
+    }
+
     /// As the kernel counts it, or as the last look found it if the process is gone.
-    pub fn cpu_time(&self) -> Duration {
-        procfs::cpu_time(self.child.id).unwrap_or(Duration::from_nanos(self.cpu_ns))
+    pub fn cpu_time(&mut self) -> Duration {
+        self.cpu_time = procfs::cpu_time(self.child.id).unwrap_or(self.cpu_time);
+        self.cpu_time
+    }
+
+    pub fn last_cpu_ns(&self) -> u64 {
+        self.cpu_time.as_nanos() as u64
     }
 
     pub fn data_bytes(&self) -> u64 {
@@ -165,6 +209,9 @@ impl Process {
     }
 
     pub fn autopsy(&mut self) -> Death {
+        self.cpu_time();
+        // Its line closes as it dies. Otherwise the signal that ends it is this node's own.
+        let has_ended = self.line.is_closed();
         let status = self.child.reap();
         // If it has left a request unread, an error comes before its last packet.
         if let Some(words) = (0..2).find_map(|_| self.line.receive::<Said<()>>().ok()?.err()) {
@@ -175,8 +222,20 @@ impl Process {
             let act = "it made a system call that is forbidden here, as to start a process";
             return LastWords::Forbidden(format!("{act}. {UPGRADE_STEP}")).into();
         }
+        let signal = status.as_ref().ok().and_then(|status| status.signal());
         let status = status.map_or_else(|lack| lack, |status| status.to_string());
         let detail = format!("its worker ended with {status}");
-        Death { cause: Cause::Abort, has_computed: false, detail }
+        match signal {
+            _ if !has_ended => Death::by_crash("its worker garbled its line".into()),
+            Some(signal) if FROM_OUTSIDE.contains(&signal) => Death::by_stall(Cause::Abort, detail),
+            _ => Death::by_crash(detail),
+        }
+    }
+}
+
+fn unless_panicked(reply: Reply) -> Result<Reply, Death> {
+    match reply {
+        Reply::Panicked(detail) => Err(Death { cause: Cause::Panic, ..Death::by_crash(detail) }),
+        reply => Ok(reply),
     }
 }

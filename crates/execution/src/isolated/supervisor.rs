@@ -1,7 +1,8 @@
 //! Keeps a lane supplied with a worker, and decides which block is to blame for what goes wrong there.
 
 use super::{
-    Cause, Crash, Fatal, RunLost,
+    Crash, Fatal, RunLost,
+    account::Account,
     process::{CallTime, Death, Process},
     starter::Starter,
     suspects::Suspects,
@@ -10,11 +11,11 @@ use super::{
 };
 use crate::{
     Fault, Input, LaneFigures, LocalError, Loss, Parts, Sealed, Slice, child::START_LIMIT,
-    confinement::UPGRADE_STEP, socket::Files,
+    socket::Files, trouble::Trouble,
 };
 use lattice_protocol::{Block, BlockRef};
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::File,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -27,6 +28,8 @@ const LONGEST_SOUND_CALL: Duration = Duration::from_millis(200);
 /// A block that has computed past the limit gets this part of it in its second try, whose calls are
 /// shorter still. Two whole hangs would take longer than a shard has between its blocks.
 const SECOND_TRYS_PART: u32 = 8;
+/// A block's code could say that its worker is outdated, so only so many are replaced for it at no cost.
+const MOST_OUTDATED: u8 = 2;
 /// How long `status` warns of a crash.
 const WARNING_TIME: Duration = Duration::from_secs(600);
 /// A lane that has no worker for this long shows a fault.
@@ -46,21 +49,51 @@ fn blamed(ticket: Option<Ticket>) -> Option<BlockRef> {
     ticket.filter(|it| !it.is_test).map(|it| it.block)
 }
 
-/// A trespass is most likely the fault of an executor that was not written to be confined, and that on
-/// all validators. So the block gets an ordinary error, and waits as it would for its data.
-fn error_for(fatal: Fatal) -> LocalError {
-    match fatal {
-        Fatal(Cause::Trespass) => format!("{fatal}. {UPGRADE_STEP}").into(),
-        _ => fatal.into(),
-    }
-}
-
 struct Worker {
     process: Process,
     wear: Wear,
-    runs: BTreeSet<RunId>,
+    runs: BTreeMap<RunId, Account>,
     /// The run that it served last, even if that has ended, until its threads have come to rest.
     served: Option<Ticket>,
+}
+
+impl Worker {
+    /// Makes a call, and believes nothing of the reply that the node can see to be false.
+    fn call(
+        &mut self,
+        request: &Request,
+        files: Files<&File>,
+        about: Option<Ticket>,
+        limits: CallTime,
+    ) -> Result<Reply, Death> {
+        let handed_bytes: u64 = self.runs.values().map(|it| it.handed_bytes).sum();
+        self.process.most_bytes = self.wear.memory_limit().saturating_add(handed_bytes);
+        let began = Instant::now();
+        let reply = self.process.call(request, files, limits)?;
+        let claimed_us = match (request, &reply) {
+            (Request::Run { .. }, Reply::Ran { slice, .. }) => slice.time_us,
+            (Request::Settle, &Reply::Settled { time_us }) => time_us,
+            (Request::Begin { .. }, Reply::Done | Reply::Outdated)
+            | (Request::Probe, Reply::Done | Reply::Probed(_))
+            | (Request::End(_), Reply::Done)
+            | (_, Reply::Failed(_)) => 0,
+            _ => return Err(Death::by_crash("its worker answered out of turn".into())),
+        };
+        if let Some(account) = about.and_then(|it| self.runs.get_mut(&it.run)) {
+            account.note_claim(claimed_us, Duration::from_nanos(self.process.last_cpu_ns()))?;
+            account.note_call(began.elapsed(), self.process.spent, limits)?;
+        }
+        Ok(reply)
+    }
+
+    /// Found only by the next call, its end would be laid on a block that it never saw.
+    fn check(&mut self) -> Result<(), Death> {
+        if self.process.line.is_closed() {
+            Err(self.process.autopsy())
+        } else {
+            self.process.weigh()
+        }
+    }
 }
 
 pub struct Supervisor {
@@ -112,12 +145,13 @@ impl Supervisor {
     /// Starts one if there is none, and says whether it is ready within `patience`.
     pub fn has_worker_within(&mut self, patience: Duration) -> Result<bool, LocalError> {
         if self.worker.is_none()
-            && let Some((process, started, time)) = self.starter.look(patience)?
+            && let Some((process, started, time)) =
+                self.starter.look(patience).map_err(|it| Trouble::Unserved.because(it))?
         {
             let wear = Wear::new(process.data_bytes(), started.memory_limit, time);
             (self.probe_ns, self.test_block) = (started.probe_ns, started.test_block);
             self.takes = started.takes;
-            self.worker = Some(Worker { process, wear, runs: BTreeSet::new(), served: None });
+            self.worker = Some(Worker { process, wear, runs: BTreeMap::new(), served: None });
             self.since = Instant::now();
             if let Some(block) = self.culprit.take() {
                 self.lose(Some(block), time);
@@ -127,9 +161,7 @@ impl Supervisor {
     }
 
     pub fn is_ready(&mut self) -> bool {
-        // Found only by the next call, its end would be laid on a block that it never saw.
-        if let Some(worker) = self.worker.as_mut().filter(|it| it.process.line.is_closed()) {
-            let death = worker.process.autopsy();
+        if let Some(Err(death)) = self.worker.as_mut().map(Worker::check) {
             self.bury(&death, self.under_way());
         }
         self.has_worker_within(Duration::ZERO).unwrap_or_else(|error| {
@@ -174,36 +206,50 @@ impl Supervisor {
         let (manifest, enclosed) = (&input.manifest, input.enclosed());
         let (run, is_test) = (self.runs_begun, Some(*manifest) == self.test_block.map(Into::into));
         let ticket = Ticket { run, block: manifest.reference(), is_test, has_long_calls: false };
-        // The lane makes room after an error. A death would cost all runs, and count against it.
-        if self.suspects().needs_room(ticket.block) && self.holds_memory() {
-            return Err("other runs hold the memory that it may need".into());
+        // Another death would cost all runs, and show nothing.
+        let has_runs = self.worker.as_ref().is_some_and(|it| !it.runs.is_empty());
+        if has_runs && self.suspects().needs_room(ticket.block) {
+            return Err(Trouble::Crowded
+                .because("other runs hold the memory that it may need")
+                .into());
         }
         self.runs_begun += 1;
         self.leave_for(ticket);
-        if let Some(fatal) = self.suspects().finding_on(ticket.block) {
-            return Err(error_for(fatal));
+        if let Some(finding) = self.suspects().finding_on(ticket.block) {
+            return Err(finding);
         }
         let keeps_calls_short = self.suspects().has_hung(ticket.block);
         let request = Request::Begin { run, manifest: Box::new(*manifest), keeps_calls_short };
         let files = Sealed::files(&enclosed);
+        let handed_bytes = enclosed.iter().flatten().map(|it| it.len() as u64).sum();
         // One that waits for its workers asks the next at once.
-        for _ in 0..2 {
-            if !matches!(self.ask_with(&request, files, Some(ticket))?, Reply::Outdated) {
-                self.worker.as_mut().ok_or(RunLost)?.runs.insert(run);
+        loop {
+            if self.is_patient {
+                self.has_worker_within(START_LIMIT)?;
+            }
+            let Worker { process, runs, .. } = self.worker.as_mut().ok_or(RunLost)?;
+            runs.insert(run, Account::new(process.cpu_time(), handed_bytes));
+            let reply = self.ask_with(&request, files, Some(ticket));
+            if let Ok(Reply::Done) = reply {
                 return Ok(ticket);
+            }
+            self.worker.iter_mut().for_each(|it| _ = it.runs.remove(&run));
+            reply?;
+            if self.suspects().note_stall(ticket.block) > MOST_OUTDATED {
+                self.dismiss(blamed(Some(ticket)));
+                return Err(Trouble::Stalled.because("each worker asks for a new one").into());
             }
             tracing::info!("a path that the executor names is new; restarting its worker");
             self.dismiss(None);
         }
-        Err(RunLost.into())
     }
 
     pub fn run(&mut self, ticket: &mut Ticket, budget_us: u64) -> Result<Slice, LocalError> {
         self.leave_for(*ticket);
-        self.worker.as_ref().filter(|it| it.runs.contains(&ticket.run)).ok_or(RunLost)?;
+        self.worker.as_ref().filter(|it| it.runs.contains_key(&ticket.run)).ok_or(RunLost)?;
         let reply = self.ask(&Request::Run { run: ticket.run, budget_us }, Some(*ticket))?;
         let Reply::Ran { mut slice, has_long_calls } = reply else {
-            return Err(format!("the worker answered out of turn: {reply:?}").into());
+            unreachable!("the reply fits its request");
         };
         ticket.has_long_calls = has_long_calls;
         if slice.result.is_some() {
@@ -216,7 +262,7 @@ impl Supervisor {
 
     /// It waits, so that a hang in an unfinished run's destructor is not laid on the next block.
     pub fn end(&mut self, ticket: &Ticket) {
-        if self.worker.as_mut().is_some_and(|it| it.runs.remove(&ticket.run)) {
+        if self.worker.as_mut().is_some_and(|it| it.runs.remove(&ticket.run).is_some()) {
             _ = self.ask(&Request::End(ticket.run), Some(*ticket));
         }
     }
@@ -233,13 +279,13 @@ impl Supervisor {
     fn settle(&mut self, about: Option<Ticket>) -> Result<u64, LocalError> {
         match self.ask(&Request::Settle, about)? {
             Reply::Settled { time_us } => Ok(time_us),
-            other => Err(format!("the worker answered out of turn: {other:?}").into()),
+            _ => unreachable!("the reply fits its request"),
         }
     }
 
     fn under_way(&self) -> Option<Ticket> {
         let worker = self.worker.as_ref()?;
-        worker.served.filter(|served| worker.runs.contains(&served.run))
+        worker.served.filter(|served| worker.runs.contains_key(&served.run))
     }
 
     pub fn complete(&self, figures: LaneFigures) -> LaneFigures {
@@ -247,7 +293,8 @@ impl Supervisor {
         let is_stuck = self.worker.is_none() && self.since.elapsed() > LONGEST_SOUND_START;
         let fault = (is_stuck || self.starter.failures > 0).then_some(Fault::Executor);
         LaneFigures {
-            cpu_ns: self.past_cpu_ns + self.worker.as_ref().map_or(0, |it| it.process.cpu_ns),
+            cpu_ns: self.past_cpu_ns
+                + self.worker.as_ref().map_or(0, |it| it.process.last_cpu_ns()),
             crashes: self.deaths,
             last_crash: recent.map(|(crash, _)| crash),
             fault: figures.fault.or(fault),
@@ -283,7 +330,7 @@ impl Supervisor {
         if is_timed || is_settling {
             worker.served = about.filter(|_| is_timed);
         }
-        let error = match worker.process.call(request, files, limits) {
+        let error = match worker.call(request, files, about, limits) {
             Ok(Reply::Failed(error)) => {
                 about
                     .inspect(|it| worker.wear.note_failure(it.block, &error, self.since.elapsed()));
@@ -299,8 +346,8 @@ impl Supervisor {
             }
             Err(death) => {
                 // A run that has ended answers only for threads that it has left at work.
-                let has_ended = |it: &Ticket| is_settling && !worker.runs.contains(&it.run);
-                let under = about.filter(|it| death.has_computed || !has_ended(it));
+                let has_ended = |it: &Ticket| is_settling && !worker.runs.contains_key(&it.run);
+                let under = about.filter(|it| death.has_computed() || !has_ended(it));
                 self.bury(&death.during(request), under)
             }
         };
@@ -313,11 +360,11 @@ impl Supervisor {
     }
 
     /// Ends the worker, and gives the runs that it had.
-    fn dismiss(&mut self, culprit: Option<BlockRef>) -> BTreeSet<RunId> {
+    fn dismiss(&mut self, culprit: Option<BlockRef>) -> Vec<RunId> {
         (self.culprit, self.since) = (culprit, Instant::now());
         let Some(Worker { process, runs, .. }) = self.worker.take() else { return <_>::default() };
-        self.past_cpu_ns += process.cpu_ns;
-        runs
+        self.past_cpu_ns += process.last_cpu_ns();
+        runs.into_keys().collect()
     }
 
     fn bury(&mut self, death: &Death, under: Option<Ticket>) -> LocalError {
@@ -331,13 +378,12 @@ impl Supervisor {
         let BlockRef { shard, slot, .. } = block;
         self.last_crash = Some((Crash { shard, slot, cause }, Instant::now()));
         let was_alone = lost.iter().all(|&other| other == run);
-        if let Some(fatal) =
-            self.suspects().note_death(block, death, was_alone, has_long_calls, since)
-        {
+        let error = self.suspects().note_death(block, death, was_alone, has_long_calls, since);
+        if error.is::<Fatal>() {
             tracing::error!(shard, slot, detail, "the executor {cause}; giving up on the block");
-            return error_for(fatal);
+        } else {
+            tracing::warn!(shard, slot, detail, "the executor {cause}; restarting its worker");
         }
-        tracing::warn!(shard, slot, detail, "the executor {cause}; trying once more");
-        RunLost.into()
+        error
     }
 }

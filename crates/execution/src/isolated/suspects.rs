@@ -1,17 +1,18 @@
 //! Which blocks are to blame for the ends of workers.
 
-use super::{Cause, Fatal, process::Death};
+use super::{Cause, Fatal, RunLost, process::Death};
+use crate::{LocalError, trouble::Trouble};
 use lattice_protocol::BlockRef;
 use std::{collections::VecDeque, time::Instant};
 
 /// Far more blocks than a lane has open.
 const REMEMBERED: usize = 1024;
-/// Even beside other runs, which may have taken its memory each time.
-const MOST_DEATHS: u8 = 4;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Record {
     deaths: u8,
+    /// Ends that say nothing of the block.
+    stalls: u8,
     has_hung: bool,
     /// It, or a thread beside it, has computed past the limit.
     has_overrun: bool,
@@ -19,7 +20,15 @@ struct Record {
     /// started since can show that wear was not the cause.
     first_death: Option<Instant>,
     renewal: Option<Instant>,
-    finding: Option<Fatal>,
+    /// The death after which it is not run again.
+    last: Option<Death>,
+}
+
+fn error_for(death: &Death) -> LocalError {
+    match death.trouble {
+        Trouble::Crashed | Trouble::Excessive => Fatal(death.cause).into(),
+        trouble => trouble.because(death).into(),
+    }
 }
 
 /// Blocks under which a worker has ended since they last ran to their end, the latest first.
@@ -28,29 +37,43 @@ pub struct Suspects(VecDeque<(BlockRef, Record)>);
 
 impl Suspects {
     /// A block gets a second try, and that with a new worker to itself, since the memory may have
-    /// gone to other runs, or the signal have come from outside. A hang costs too much to see twice,
-    /// unless shorter calls may avoid it.
+    /// gone to other runs. A hang costs too much to see twice, unless shorter calls may avoid it.
     pub fn note_death(
         &mut self,
         block: BlockRef,
-        &Death { cause, has_computed, .. }: &Death,
+        death: &Death,
         was_alone: bool,
         had_long_calls: bool,
         worker_since: Instant,
-    ) -> Option<Fatal> {
+    ) -> LocalError {
+        if death.trouble == Trouble::Stalled {
+            let is_first = self.note_stall(block) == 1 && death.cause != Cause::Hang;
+            return if is_first { RunLost.into() } else { error_for(death) };
+        }
         let record = self.update(block);
         record.deaths = record.deaths.saturating_add(1);
-        record.has_hung |= cause == Cause::Hang;
-        record.has_overrun |= has_computed;
+        record.has_hung |= death.cause == Cause::Hang;
+        record.has_overrun |= death.has_computed();
         let was_new = worker_since >= *record.first_death.get_or_insert_with(Instant::now);
-        let is_to_blame = match cause {
-            Cause::Hang => !(has_computed && had_long_calls),
+        let is_to_blame = match death.cause {
+            Cause::Hang => !had_long_calls,
             Cause::Panic | Cause::Abort | Cause::Trespass | Cause::Unconfinable => {
-                record.deaths >= if was_alone && was_new { 2 } else { MOST_DEATHS }
+                record.deaths >= 2 && was_alone && was_new
             }
         };
-        record.finding = is_to_blame.then_some(Fatal(cause));
-        record.finding
+        record.last = is_to_blame.then(|| death.clone());
+        match record.deaths {
+            _ if is_to_blame => error_for(death),
+            2.. if !was_alone => Trouble::Crowded.because(death).into(),
+            _ => RunLost.into(),
+        }
+    }
+
+    /// Gives how many it has had.
+    pub fn note_stall(&mut self, block: BlockRef) -> u8 {
+        let record = self.update(block);
+        record.stalls = record.stalls.saturating_add(1);
+        record.stalls
     }
 
     pub fn note_new_worker(&mut self, block: BlockRef) {
@@ -61,13 +84,13 @@ impl Suspects {
         self.0.retain(|&(other, _)| other != block);
     }
 
-    pub fn finding_on(&self, block: BlockRef) -> Option<Fatal> {
-        self.record(block).finding
+    pub fn finding_on(&self, block: BlockRef) -> Option<LocalError> {
+        self.record(block).last.as_ref().map(error_for)
     }
 
     /// Whether it has died again beside other runs, and so is not to be begun beside any more.
     pub fn needs_room(&self, block: BlockRef) -> bool {
-        matches!(self.record(block), Record { deaths: 2.., finding: None, .. })
+        matches!(self.record(block), Record { deaths: 2.., last: None, .. })
     }
 
     pub fn has_hung(&self, block: BlockRef) -> bool {
@@ -83,7 +106,7 @@ impl Suspects {
     }
 
     fn record(&self, block: BlockRef) -> Record {
-        self.0.iter().find(|&&(other, _)| other == block).map(|it| it.1).unwrap_or_default()
+        self.0.iter().find(|&&(other, _)| other == block).map(|it| it.1.clone()).unwrap_or_default()
     }
 
     fn update(&mut self, block: BlockRef) -> &mut Record {

@@ -1,7 +1,7 @@
 //! Whether an executor's errors may be its worker's fault, as when it has leaked its memory or files.
 //! They look like those of missing data, for which a new worker would only cost its start and its caches.
 
-use crate::{child::tells_of_a_shortage, job::ERRORS_DUE_US};
+use crate::{job::ERRORS_DUE_US, trouble::Trouble};
 use lattice_protocol::BlockRef;
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,6 +13,13 @@ const LEAST_AGE: (Duration, u32) = (Duration::from_secs(10), 10);
 const LONGEST_HARMLESS_START: Duration = Duration::from_secs(10);
 /// Failing on so many blocks in a row is such a sign, once it has lasted longer than data may take.
 const MANY_BLOCKS: usize = 5;
+
+/// Whether an error has the standard library's words for a lack of memory or files. After a leak, only
+/// a new process mends that.
+fn tells_of_a_shortage(error: &str) -> bool {
+    Trouble::in_words(error) == Trouble::OutOfMemory
+        || error.to_lowercase().contains("too many open files")
+}
 
 pub struct Wear {
     first_bytes: u64,
@@ -36,6 +43,10 @@ impl Wear {
         let least_age =
             (start <= LONGEST_HARMLESS_START).then(|| LEAST_AGE.0.max(LEAST_AGE.1 * start));
         Self { first_bytes, memory_limit, least_age, has_worked: false, failures: None }
+    }
+
+    pub fn memory_limit(&self) -> u64 {
+        self.memory_limit
     }
 
     pub fn note_result(&mut self) {

@@ -53,6 +53,3 @@ pub struct Started {
     pub memory_limit: u64,
     pub takes: Parts,
 }
-
-/// A reply, and the worker's CPU time so far in nanoseconds.
-pub type Answer = (Reply, u64);

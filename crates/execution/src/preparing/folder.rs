@@ -1,7 +1,7 @@
 //! Prepared code on the disk, which spares a restarted node the compiling. It can all be made again, so
 //! nothing is synced, and a file that fails its checksum is only deleted.
 
-use super::{Key, Prepared};
+use super::Prepared;
 use crate::{Sealed, procfs::processor_fields};
 use lattice_protocol::{Content, Digest};
 use std::{
@@ -12,6 +12,8 @@ use std::{
 
 /// What names a processor's instructions in `/proc/cpuinfo`, on x86 and on Arm.
 const FEATURE_FIELDS: [&str; 2] = ["flags", "Features"];
+/// A checksum, and whether the code is valid.
+const HEAD_BYTES: usize = 33;
 
 pub(super) struct Folder {
     path: PathBuf,
@@ -29,33 +31,39 @@ pub(super) fn maker(release: &str) -> io::Result<Digest> {
 
 impl Folder {
     /// With the codes that it has and their sizes, the oldest first. It deletes all other files.
-    pub fn open(path: &Path, maker: Digest) -> io::Result<(Self, Vec<(Key, u64)>)> {
+    pub fn open(path: &Path, maker: Digest) -> io::Result<(Self, Vec<(Content, u64)>)> {
         fs::create_dir_all(path)?;
         let (folder, mut stored) = (Self { path: path.into(), maker }, Vec::new());
         for file in fs::read_dir(path)? {
             let file = file?;
-            let key = file.file_name().to_str().and_then(key_in);
-            match key.filter(|key| folder.file(key) == file.path()) {
-                Some(key) => stored.push((key, file.metadata()?)),
+            let code = file.file_name().to_str().and_then(code_in);
+            match code.filter(|code| folder.file(code) == file.path()) {
+                Some(code) => stored.push((code, file.metadata()?)),
                 None => _ = fs::remove_file(file.path()),
             }
         }
         stored.sort_by_key(|(_, about)| about.modified().ok());
-        Ok((folder, stored.into_iter().map(|(key, about)| (key, about.len())).collect()))
+        Ok((
+            folder,
+            stored
+                .into_iter()
+                .map(|(code, about)| (code, about.len().saturating_sub(HEAD_BYTES as u64)))
+                .collect(),
+        ))
     }
 
-    pub fn write(&self, key: &Key, prepared: &Prepared) -> io::Result<()> {
+    pub fn write(&self, code: &Content, prepared: &Prepared) -> io::Result<()> {
         let (is_valid, bytes) = ([prepared.is_some().into()], prepared.as_deref().unwrap_or(&[]));
-        let mut file = File::create(self.file(key))?;
-        let parts = [&self.checksum(key, &is_valid, bytes).0[..], &is_valid, bytes];
-        parts.iter().try_for_each(|part| file.write_all(part)).inspect_err(|_| self.delete(key))
+        let mut file = File::create(self.file(code))?;
+        let parts = [&self.checksum(code, &is_valid, bytes).0[..], &is_valid, bytes];
+        parts.iter().try_for_each(|part| file.write_all(part)).inspect_err(|_| self.delete(code))
     }
 
-    pub fn read(&self, key: &Key) -> io::Result<Prepared> {
-        let all = fs::read(self.file(key))?;
-        match all.split_first_chunk::<33>() {
+    pub fn read(&self, code: &Content) -> io::Result<Prepared> {
+        let all = fs::read(self.file(code))?;
+        match all.split_first_chunk::<HEAD_BYTES>() {
             Some(([checksum @ .., is_valid], bytes))
-                if self.checksum(key, &[*is_valid], bytes).0 == *checksum =>
+                if self.checksum(code, &[*is_valid], bytes).0 == *checksum =>
             {
                 (*is_valid == 1).then(|| Sealed::copy_of(bytes)).transpose()
             }
@@ -63,36 +71,35 @@ impl Folder {
         }
     }
 
-    pub fn delete(&self, key: &Key) {
-        _ = fs::remove_file(self.file(key));
+    pub fn delete(&self, code: &Content) {
+        _ = fs::remove_file(self.file(code));
     }
 
     /// It covers the name, so that no file can stand in for another.
-    fn checksum(&self, key: &Key, is_valid: &[u8; 1], bytes: &[u8]) -> Digest {
-        Digest::of(&[self.name(key).as_bytes(), is_valid, bytes])
+    fn checksum(&self, code: &Content, is_valid: &[u8; 1], bytes: &[u8]) -> Digest {
+        Digest::of(&[self.name(code).as_bytes(), is_valid, bytes])
     }
 
-    fn name(&self, Key { shard, code }: &Key) -> String {
-        format!("{shard}-{}-{}-{}", code.length, code.root, self.maker)
+    fn name(&self, code: &Content) -> String {
+        format!("{}-{}-{}", code.length, code.root, self.maker)
     }
 
-    fn file(&self, key: &Key) -> PathBuf {
-        self.path.join(self.name(key))
+    fn file(&self, code: &Content) -> PathBuf {
+        self.path.join(self.name(code))
     }
 }
 
-fn key_in(name: &str) -> Option<Key> {
-    let [shard, length, root, _] = Vec::from_iter(name.split('-'))[..] else { return None };
-    let code = Content { length: length.parse().ok()?, root: root.parse().ok()? };
-    Some(Key { shard: shard.parse().ok()?, code })
+fn code_in(name: &str) -> Option<Content> {
+    let [length, root, _] = Vec::from_iter(name.split('-'))[..] else { return None };
+    Some(Content { length: length.parse().ok()?, root: root.parse().ok()? })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn key(shard: u16) -> Key {
-        Key { shard, code: Content::of(b"code").unwrap() }
+    fn code(number: u8) -> Content {
+        Content::of(&[number]).unwrap()
     }
 
     #[test]
@@ -100,13 +107,13 @@ mod tests {
         let (path, maker) = (tempfile::tempdir().unwrap(), maker("1.0").unwrap());
         let (folder, _) = Folder::open(path.path(), maker).unwrap();
         let kinds = [None, Some(&b""[..]), Some(b"machine code")];
-        for (shard, bytes) in (0..).zip(kinds) {
-            folder.write(&key(shard), &bytes.map(|it| Sealed::copy_of(it).unwrap())).unwrap();
+        for (number, bytes) in (0..).zip(kinds) {
+            folder.write(&code(number), &bytes.map(|it| Sealed::copy_of(it).unwrap())).unwrap();
         }
         let (folder, stored) = Folder::open(path.path(), maker).unwrap();
         assert_eq!(stored.len(), 3);
-        for (key, _) in stored {
-            assert_eq!(folder.read(&key).unwrap().as_deref(), kinds[usize::from(key.shard)]);
+        for (number, bytes) in (0..).zip(kinds) {
+            assert_eq!(folder.read(&code(number)).unwrap().as_deref(), bytes);
         }
         assert_eq!(Folder::open(path.path(), super::maker("1.1").unwrap()).unwrap().1, []);
         assert_eq!(fs::read_dir(path.path()).unwrap().count(), 0);
@@ -116,17 +123,17 @@ mod tests {
     fn no_damaged_or_misnamed_file_is_believed() {
         let path = tempfile::tempdir().unwrap();
         let (folder, _) = Folder::open(path.path(), Digest::default()).unwrap();
-        folder.write(&key(0), &Some(Sealed::copy_of(b"machine code").unwrap())).unwrap();
-        let sound = fs::read(folder.file(&key(0))).unwrap();
+        folder.write(&code(0), &Some(Sealed::copy_of(b"machine code").unwrap())).unwrap();
+        let sound = fs::read(folder.file(&code(0))).unwrap();
         for at in 0..sound.len() {
             let mut flipped = sound.clone();
             flipped[at] ^= 1;
             for damaged in [&flipped, &sound[..at]] {
-                fs::write(folder.file(&key(0)), damaged).unwrap();
-                assert!(folder.read(&key(0)).is_err(), "at {at}");
+                fs::write(folder.file(&code(0)), damaged).unwrap();
+                assert!(folder.read(&code(0)).is_err(), "at {at}");
             }
         }
-        fs::write(folder.file(&key(1)), sound).unwrap();
-        assert!(folder.read(&key(1)).is_err());
+        fs::write(folder.file(&code(1)), sound).unwrap();
+        assert!(folder.read(&code(1)).is_err());
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A validator's [`Workshop`] has each code prepared once, and keeps what comes of that. A block whose code
 //! is not ready waits as one does for its data. The `Schedule` decides what is prepared when, and the `Shelf`
-//! what is kept.
+//! what is kept. A try begins only when the shelf has room for the most that it can give, and what a lane
+//! waits for stays there until it has been used. So no work is done in a circle.
 
 mod folder;
 mod preparer;
@@ -10,6 +11,7 @@ mod schedule;
 mod shelf;
 mod workshop;
 
+pub(crate) use preparer::Setback;
 pub use preparer::{Preparer, serve_preparation};
 pub(crate) use schedule::{Need, Want};
 pub(crate) use workshop::Standing;
@@ -17,11 +19,10 @@ pub use workshop::Workshop;
 
 use crate::Sealed;
 use lattice_protocol::{Content, Manifest};
-use serde::{Deserialize, Serialize};
-use std::time::Duration;
 
-/// Shards share only successes, so that none can spoil or push out another's code.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// `prepare` is told only the code, so what comes of it serves all shards. The shard says whose bytes are
+/// read, and who is charged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Key {
     pub shard: u16,
     pub code: Content,
@@ -36,16 +37,5 @@ impl Key {
 /// `None` stands for invalid code.
 pub(crate) type Prepared = Option<Sealed>;
 
-/// Why a try gave nothing.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Failure {
-    /// This machine cannot read the code, or cannot prepare any, or has stalled. That says nothing of the block.
-    #[error("its code cannot be prepared here: {0}")]
-    Missing(String),
-    #[error("its code could not be prepared: {0}")]
-    Crashed(String),
-    #[error("its code was not prepared within {0:.1?}")]
-    TooSlow(Duration),
-    #[error("its prepared code has {0} bytes, which is over a sixteenth of `PREPARED_BYTES`")]
-    TooLarge(u64),
-}
+/// One code's prepared form may have this part of `PREPARED_BYTES`.
+const LARGEST_PART: u64 = 16;

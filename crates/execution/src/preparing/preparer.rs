@@ -1,9 +1,15 @@
 //! One try at preparing one code.
 
-use super::{Failure, Prepared};
+use super::{LARGEST_PART, Prepared};
 use crate::{
-    Cause, Confinement, Death, Executor, LocalError, Sealed, child::serve_confined,
-    confinement::Said, isolated::Process, panics::caught, socket::clipped, thread_cpu_time,
+    Confinement, Death, Executor, LocalError, Sealed,
+    child::serve_confined,
+    confinement::Said,
+    isolated::Process,
+    panics::caught,
+    socket::clipped,
+    thread_cpu_time,
+    trouble::{Failure, Trouble},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -21,6 +27,7 @@ pub struct Preparer {
     /// On the reference machine.
     pub(super) limit: Duration,
     pub(super) most_bytes: u64,
+    memory_limit: u64,
     place: Placement,
 }
 
@@ -34,6 +41,27 @@ enum Report {
     Written,
     Invalid,
     Failed(String),
+    Panicked(String),
+}
+
+/// Why a try gave nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Setback {
+    #[error("its code was not prepared within {0:.1?}")]
+    TooSlow(Duration),
+    #[error("its prepared code has {0} bytes, which is over a sixteenth of `PREPARED_BYTES`")]
+    TooLarge(u64),
+    #[error("its code could not be prepared: {0}")]
+    Other(#[from] Failure),
+}
+
+impl Setback {
+    pub fn trouble(&self) -> Trouble {
+        match self {
+            Self::TooSlow(_) | Self::TooLarge(_) => Trouble::Excessive,
+            Self::Other(failure) => failure.trouble,
+        }
+    }
 }
 
 impl Preparer {
@@ -49,7 +77,8 @@ impl Preparer {
     }
 
     fn of<E: Executor>(place: Placement) -> Self {
-        Self { limit: E::PREPARATION_LIMIT, most_bytes: E::PREPARED_BYTES, place }
+        let (limit, most_bytes) = (E::PREPARATION_LIMIT, E::PREPARED_BYTES);
+        Self { limit, most_bytes, memory_limit: E::MEMORY_LIMIT, place }
     }
 
     /// Waits for the outcome, and gives it with the time for which it held a core or a place.
@@ -57,7 +86,7 @@ impl Preparer {
         &self,
         code: &Sealed,
         limit: Duration,
-    ) -> (Result<Prepared, Failure>, Duration) {
+    ) -> (Result<Prepared, Setback>, Duration) {
         let mut cost = LEAST_COST;
         (self.try_once(code, limit, &mut cost), cost)
     }
@@ -67,8 +96,8 @@ impl Preparer {
         code: &Sealed,
         limit: Duration,
         cost: &mut Duration,
-    ) -> Result<Prepared, Failure> {
-        let unable = |error: io::Error| Failure::Missing(error.to_string());
+    ) -> Result<Prepared, Setback> {
+        let unable = |error: io::Error| Trouble::Unserved.because(error);
         let output = Sealed::blank().map_err(unable)?;
         let (report, computed) = match &self.place {
             Placement::Thread(work) => {
@@ -79,32 +108,35 @@ impl Preparer {
             }
             Placement::Process(command) => {
                 let mut process = Process::start(command()).map_err(unable)?;
+                process.most_bytes = self.memory_limit.saturating_add(code.len() as u64);
                 let report = process.ask(&(), [Some(code.file()), Some(&output)], limit.into());
                 let (computed, asleep) = (process.cpu_time(), process.spent.asleep);
                 *cost = (computed + asleep).max(*cost);
-                (report.map_err(|death| failure(death, limit, asleep))?, computed)
+                (report.map_err(|death| setback(death, limit))?, computed)
             }
         };
         match report {
-            _ if computed > limit => Err(Failure::TooSlow(limit)),
-            Report::Failed(error) => Err(Failure::Crashed(error)),
+            _ if computed > limit => Err(Setback::TooSlow(limit)),
+            Report::Failed(error) => Err(Trouble::in_words(&error).because(error).into()),
+            Report::Panicked(text) => {
+                Err(Trouble::Crashed.because(format!("it panicked: {text}")).into())
+            }
             Report::Invalid => Ok(None),
-            Report::Written => match output.metadata().map_err(unable)?.len() {
-                bytes if bytes > self.most_bytes / 16 => Err(Failure::TooLarge(bytes)),
-                _ => Sealed::seal(output).map(Some).map_err(|it| Failure::Crashed(it.to_string())),
+            // Only a sealed file's length can be believed.
+            Report::Written => match Sealed::seal(output).map_err(unable)? {
+                prepared if prepared.len() as u64 > self.most_bytes / LARGEST_PART => {
+                    Err(Setback::TooLarge(prepared.len() as u64))
+                }
+                prepared => Ok(Some(prepared)),
             },
         }
     }
 }
 
-fn failure(death: Death, limit: Duration, asleep: Duration) -> Failure {
-    match death.cause {
-        // A stalled disk or a stop can strike all validators at once, so only computing says anything of the code.
-        _ if asleep > limit && !death.has_computed => Failure::Missing(death.to_string()),
-        Cause::Hang => Failure::TooSlow(limit),
-        Cause::Panic | Cause::Abort => Failure::Crashed(death.to_string()),
-        // As in a worker, that is most likely the executor's own fault, and so on all validators.
-        Cause::Trespass | Cause::Unconfinable => Failure::Missing(death.to_string()),
+fn setback(death: Death, limit: Duration) -> Setback {
+    match death.trouble {
+        Trouble::Excessive => Setback::TooSlow(limit),
+        trouble => trouble.because(death).into(),
     }
 }
 
@@ -125,6 +157,6 @@ fn work<E: Executor>(code: &[u8], mut output: &File) -> Report {
         output.write_all(&prepared)?;
         Ok(Report::Written)
     };
-    let done = caught(work).unwrap_or_else(|text| Err(format!("it panicked: {text}").into()));
+    let done = caught(work).unwrap_or_else(|text| Ok(Report::Panicked(clipped(text))));
     done.unwrap_or_else(|error| Report::Failed(clipped(error)))
 }

@@ -1,28 +1,41 @@
-//! Does what the [`Schedule`] decides, each try on a thread of its own, and keeps what comes of it.
+//! Does what the [`Schedule`] decides, on threads that it starts at once, and keeps what comes of it.
 
 use super::{
-    Failure, Key, Need, Prepared, Preparer, Want,
+    Key, LARGEST_PART, Need, Prepared, Preparer, Setback, Want,
     folder::{Folder, maker},
-    schedule::{Schedule, Try},
-    shelf::{Item, Shelf},
+    schedule::{Schedule, Stand, Try},
+    shelf::{Asker, Item, Shelf},
 };
-use crate::{LaneFigures, Larder};
+use crate::{LaneFigures, Larder, trouble::Trouble};
 use lattice_ledger::Ledger;
 use lattice_protocol::{Content, LaneCount, ValidatorId};
+use rustix::process::{Resource, getrlimit};
 use std::{
     collections::BTreeSet,
     io,
     path::Path,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Sender},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 const LOWEST_PRIORITY: i32 = 19;
+/// Code in memory keeps a file open, and may have this part of all, up to so many.
+const PART_OF_FILES: u64 = 8;
+const MOST_FILES: u64 = 512;
 
-/// Prepares and keeps code for all of a validator's lanes. Clones share it.
+/// Prepares and keeps code for all of a validator's lanes. Clones share it, and its threads end with the last.
 #[derive(Clone)]
-pub struct Workshop(Arc<Shared>);
+pub struct Workshop {
+    shared: Arc<Shared>,
+    /// The schedule begins no more tries than these have threads.
+    front: Sender<(Try, Larder)>,
+    background: Sender<(Try, Larder)>,
+    loads: Sender<(Content, Larder)>,
+}
 
 struct Shared {
     preparer: Preparer,
@@ -43,83 +56,103 @@ struct State {
 pub(crate) enum Standing {
     Ready(Prepared),
     Awaited,
-    Failed(Failure),
+    /// It will be tried again. Each failed try has a higher number than all before.
+    Troubled(Setback, u64),
+    Failed(Setback),
+}
+
+/// Threads that take turns at what is sent. The larder then looks again at the data that waits for code.
+fn crew<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    threads: usize,
+    niceness: i32,
+    work: fn(&Shared, T, &Larder),
+) -> io::Result<Sender<(T, Larder)>> {
+    let (sender, jobs) = mpsc::channel::<(T, Larder)>();
+    let jobs = Arc::new(Mutex::new(jobs));
+    for _ in 0..threads {
+        let (shared, jobs) = (shared.clone(), jobs.clone());
+        thread::Builder::new().name("workshop".into()).spawn(move || {
+            // The priority is this thread's alone, and a process that it starts inherits it.
+            _ = rustix::process::nice(niceness);
+            let next = || jobs.lock().expect("nothing panics under this lock").recv();
+            while let Ok((job, larder)) = next() {
+                work(&shared, job, &larder);
+            }
+        })?;
+    }
+    Ok(sender)
 }
 
 impl Workshop {
     /// It keeps only its own files in `folder`. Those of another `release` of the executor are deleted.
-    pub fn open(preparer: Preparer, lanes: LaneCount, folder: &Path, release: &str) -> Self {
+    pub fn open(
+        preparer: Preparer,
+        lanes: LaneCount,
+        folder: &Path,
+        release: &str,
+    ) -> io::Result<Self> {
         let opened = maker(release).and_then(|maker| Folder::open(folder, maker));
         let (folder, stored) = opened.inspect_err(warn_of_the_folder).ok().unzip();
-        let schedule = Schedule::new(preparer.limit, lanes.get());
-        let mut shelf = Shelf::new(preparer.most_bytes);
-        let put = |(key, bytes)| shelf.put(key, Item::Stored, bytes);
-        let gone = Vec::from_iter(stored.into_iter().flatten().flat_map(put));
-        let state = Mutex::new(State { schedule, shelf, figures: LaneFigures::default() });
-        let workshop = Self(Arc::new(Shared { preparer, folder, opened: Instant::now(), state }));
-        workshop.delete(&gone);
-        workshop
+        let places = lanes.get().min(LARGEST_PART as usize);
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most_open = (files / PART_OF_FILES).clamp(1, MOST_FILES) as usize;
+        let state = Mutex::new(State {
+            schedule: Schedule::new(preparer.limit, places),
+            shelf: Shelf::new(preparer.most_bytes, most_open, stored.unwrap_or_default()),
+            figures: LaneFigures::default(),
+        });
+        let shared = Arc::new(Shared { preparer, folder, opened: Instant::now(), state });
+        shared.trim(shared.state());
+        Ok(Self {
+            front: crew(&shared, places + 1, 0, Shared::make)?,
+            background: crew(&shared, 1, LOWEST_PRIORITY, Shared::make)?,
+            loads: crew(&shared, 1, 0, Shared::load)?,
+            shared,
+        })
     }
 
-    /// Says how each stands, and begins work on those whose bytes have come. There is no queue, so code that
-    /// is no longer asked for is not begun.
-    pub(crate) fn ask(&self, wants: &[Want], larder: &Larder) -> Vec<Standing> {
+    /// Says how each stands, and begins the work that there is room for. It keeps their code until the same
+    /// asker asks again. There is no queue, so code that is no longer asked for is not begun.
+    pub(crate) fn ask(&self, asker: Asker, wants: &[Want], larder: &Larder) -> Vec<Standing> {
         // The larder asks the workshop under its own lock.
-        let has_code = |want: &Want| larder.has(want.key.shard, &want.key.code);
-        let here = BTreeSet::from_iter(wants.iter().filter(|it| has_code(it)).map(|it| it.key));
+        let keys = || wants.iter().map(|want| want.key);
+        let here = BTreeSet::from_iter(keys().filter(|key| larder.has_come(key.shard, &key.code)));
         // Prepared code outlives its bytes. If it were run without them, no one else might ever get them.
-        let keys = wants.iter().map(|want| want.key);
-        let kept = BTreeSet::from_iter(keys.filter(|key| larder.keeps(key.shard, &key.code)));
-        here.iter().for_each(|&key| self.adopt_twin(key));
-        let (now_us, mut state) = (self.now_us(), self.state());
+        let kept = BTreeSet::from_iter(keys().filter(|key| larder.keeps(key.shard, &key.code)));
+        let (now_us, mut state) = (self.shared.now_us(), self.shared.state());
         let State { schedule, shelf, .. } = &mut *state;
-        let (mut stored, mut unknown) = (Vec::new(), Vec::new());
-        let standing = |want: &Want| {
-            match (shelf.get(&want.key), schedule.failure(want, now_us)) {
-                (Some(Item::Ready(prepared)), _) if kept.contains(&want.key) => {
-                    return Standing::Ready(prepared.clone());
+        let has_bytes = |want: &&Want| kept.contains(&want.key);
+        shelf.claim(asker, wants.iter().filter(has_bytes).map(|want| (want.key, want.need)));
+        let (mut unknown, mut is_full) = (Vec::new(), [false; 3]);
+        let standing = |want @ &Want { key, need, .. }: &Want| match shelf.get(&key.code) {
+            Some(_) if !kept.contains(&key) => Standing::Awaited,
+            Some(Item::Ready(prepared)) => Standing::Ready(prepared.clone()),
+            Some(Item::Loading) => Standing::Awaited,
+            Some(Item::Stored) => {
+                let is_full = &mut is_full[need as usize];
+                *is_full = *is_full || shelf.files_for(need) == 0;
+                if !*is_full {
+                    shelf.set(&key.code, Item::Loading);
+                    _ = self.loads.send((key.code, larder.clone()));
                 }
-                (Some(Item::Ready(_) | Item::Loading), _) => {}
-                (Some(item @ Item::Stored), _) => {
-                    *item = Item::Loading;
-                    stored.push(want.key);
-                }
-                (None, Some(failure)) => return Standing::Failed(failure.clone()),
-                (None, None) if here.contains(&want.key) => unknown.push(*want),
-                (None, None) => {}
+                Standing::Awaited
             }
-            Standing::Awaited
+            None => match (schedule.finding(want, now_us), schedule.mishap(&key.code)) {
+                (Some(setback), _) => Standing::Failed(setback.clone()),
+                (None, mishap) => {
+                    unknown.extend(here.contains(&key).then_some(*want));
+                    mishap.cloned().map_or(Standing::Awaited, |(it, n)| Standing::Troubled(it, n))
+                }
+            },
         };
         let standings = wants.iter().map(standing).collect();
-        let tries = schedule.begin(unknown, now_us);
-        drop(state);
-        for key in stored {
-            if self.spawn(move |this| this.load(key)).is_err() {
-                self.state().shelf.remove(&key);
-            }
-        }
-        for begun in tries {
-            let larder = larder.clone();
-            if let Err(error) = self.spawn(move |this| this.make(begun, &larder)) {
-                self.note_end(begun, Err(Failure::Missing(error.to_string())), 0);
-            }
+        for begun in schedule.begin(unknown, |need| shelf.room_for(need), now_us) {
+            let crew =
+                if begun.stand == Stand::Background { &self.background } else { &self.front };
+            _ = crew.send((begun, larder.clone()));
         }
         standings
-    }
-
-    /// `prepare` is told only the code, so one shard's success is every shard's. The code's bytes must have come
-    /// all the same, since whoever runs a shard's blocks keeps those for the others.
-    fn adopt_twin(&self, key: Key) {
-        let mut state = self.state();
-        let Some(prepared) = state.shelf.twin(&key).filter(|_| !state.shelf.has(&key)) else {
-            return;
-        };
-        let gone = state.shelf.put(key, Item::Ready(prepared.clone()), length_of(&prepared));
-        drop(state);
-        _ = self.spawn(move |this| {
-            this.delete(&gone);
-            this.store(&key, &prepared);
-        });
     }
 
     /// A validator runs few of a shard's blocks. If each began only at its own first, every block for long
@@ -128,76 +161,61 @@ impl Workshop {
         let Some(ratio_ppm) = ledger.ratio_ppm(me) else { return };
         let keys = BTreeSet::from_iter(ledger.open_blocks().filter_map(|it| Key::of(&it.block)));
         let want = |key| Want { key, need: Need::Foresight, ratio: f64::from(ratio_ppm) / 1e6 };
-        self.ask(&Vec::from_iter(keys.into_iter().map(want)), larder);
+        self.ask(None, &Vec::from_iter(keys.into_iter().map(want)), larder);
     }
 
     /// Whether it would need the code's bytes.
-    pub(crate) fn lacks(&self, shard: u16, &code: &Content) -> bool {
-        !self.state().shelf.has(&Key { shard, code })
+    pub(crate) fn lacks(&self, code: &Content) -> bool {
+        self.shared.state().shelf.get(code).is_none()
+    }
+
+    pub(crate) fn has_ready(&self, code: &Content) -> bool {
+        matches!(self.shared.state().shelf.get(code), Some(Item::Ready(_)))
     }
 
     pub(crate) fn figures(&self) -> LaneFigures {
-        let state = self.state();
+        let state = self.shared.state();
         LaneFigures { prepared_bytes: state.shelf.bytes(), ..state.figures }
     }
+}
 
-    fn spawn(&self, work: impl FnOnce(&Self) + Send + 'static) -> io::Result<()> {
-        let this = self.clone();
-        thread::Builder::new().name("workshop".into()).spawn(move || work(&this)).map(drop)
-    }
-
-    fn load(&self, key: Key) {
-        let folder = self.0.folder.as_ref().expect("only a folder has stored code");
-        match folder.read(&key) {
-            Ok(prepared) => {
-                if let Some(item) = self.state().shelf.get(&key) {
-                    *item = Item::Ready(prepared);
-                }
-            }
+impl Shared {
+    fn load(&self, code: Content, larder: &Larder) {
+        let folder = self.folder.as_ref().expect("only a folder has stored code");
+        match folder.read(&code) {
+            Ok(prepared) => self.state().shelf.set(&code, Item::Ready(prepared)),
             Err(error) => {
-                let (shard, root) = (key.shard, key.code.root);
-                tracing::warn!(shard, %root, %error, "cannot read prepared code; preparing it again");
-                folder.delete(&key);
-                self.state().shelf.remove(&key);
+                let root = code.root;
+                tracing::warn!(%root, %error, "cannot read prepared code; preparing it again");
+                folder.delete(&code);
+                self.state().shelf.remove(&code);
             }
         }
+        larder.ring();
+        self.trim(self.state());
     }
 
     fn make(&self, begun: Try, larder: &Larder) {
-        // The priority is this thread's alone, and a process that it starts inherits it.
-        if begun.is_background {
-            _ = rustix::process::nice(LOWEST_PRIORITY);
-        }
-        let (outcome, cost) = match larder.copy(begun.key.shard, &begun.key.code) {
-            Ok(code) => self.0.preparer.prepare(&code, begun.limit),
-            Err(error) => (Err(Failure::Missing(error.to_string())), Duration::ZERO),
+        let Key { shard, code } = begun.key;
+        let (outcome, cost) = match larder.read(shard, &code) {
+            Ok(bytes) => self.preparer.prepare(&bytes, begun.limit),
+            Err(error) => (Err(Trouble::Unserved.because(error).into()), Duration::ZERO),
         };
-        self.note_end(begun, outcome.clone(), cost.as_micros() as u64);
-        outcome.iter().for_each(|prepared| self.store(&begun.key, prepared));
-    }
-
-    fn store(&self, key: &Key, prepared: &Prepared) {
-        let Some(folder) = &self.0.folder else { return };
-        _ = folder.write(key, prepared).inspect_err(warn_of_the_folder);
-        if !self.state().shelf.has(key) {
-            folder.delete(key);
-        }
-    }
-
-    fn note_end(&self, ended: Try, outcome: Result<Prepared, Failure>, cost_us: u64) {
-        let (Key { shard, code }, now_us, mut state) = (ended.key, self.now_us(), self.state());
-        let is_news = state.schedule.note_end(ended, outcome.clone().err(), cost_us, now_us);
+        let (cost_us, now_us, mut state) = (cost.as_micros() as u64, self.now_us(), self.state());
+        let is_news = state.schedule.note_end(begun, outcome.clone().err(), cost_us, now_us);
         state.figures.prepare_us += cost_us;
         match outcome {
             Ok(prepared) => {
-                let bytes = length_of(&prepared);
-                let (is_valid, cpu_ms) = (prepared.is_some(), cost_us / 1000);
                 state.figures.prepared += 1;
-                let gone = state.shelf.put(ended.key, Item::Ready(prepared), bytes);
-                drop(state);
-                self.delete(&gone);
+                state.shelf.put(begun.key, prepared.clone());
+                self.trim(state);
+                larder.ring();
+                let (is_valid, cpu_ms) = (prepared.is_some(), cost_us / 1000);
+                let bytes = prepared.as_ref().map_or(0, |it| it.len());
                 tracing::info!(shard, root = %code.root, is_valid, bytes, cpu_ms, "prepared code");
+                self.store(&code, &prepared);
             }
+            Err(Setback::TooSlow(_)) if begun.stand == Stand::Short => {}
             Err(cause) => {
                 state.figures.prepare_errors += 1;
                 drop(state);
@@ -208,23 +226,29 @@ impl Workshop {
         }
     }
 
-    fn delete(&self, keys: &[Key]) {
-        if let Some(folder) = &self.0.folder {
-            keys.iter().for_each(|key| folder.delete(key));
+    fn store(&self, code: &Content, prepared: &Prepared) {
+        let Some(folder) = &self.folder else { return };
+        let is_written = folder.write(code, prepared).inspect_err(warn_of_the_folder).is_ok();
+        if is_written && !self.state().shelf.note_written(code) {
+            folder.delete(code);
+        }
+    }
+
+    fn trim(&self, mut state: MutexGuard<State>) {
+        let gone = state.shelf.trim();
+        drop(state);
+        if let Some(folder) = &self.folder {
+            gone.iter().for_each(|code| folder.delete(code));
         }
     }
 
     fn now_us(&self) -> u64 {
-        self.0.opened.elapsed().as_micros() as u64
+        self.opened.elapsed().as_micros() as u64
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.state.lock().expect("nothing panics under this lock")
+        self.state.lock().expect("nothing panics under this lock")
     }
-}
-
-fn length_of(prepared: &Prepared) -> u64 {
-    prepared.as_ref().map_or(0, |it| it.len() as u64)
 }
 
 fn warn_of_the_folder(error: &io::Error) {

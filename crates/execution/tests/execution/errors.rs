@@ -343,7 +343,8 @@ fn a_test_block_that_ends_every_worker_is_tried_with_back_off() {
     let mut bench = Bench::with(&[]);
     bench.script().is_outdated = true;
     bench.script().dies_in_tests = true;
-    assert_eq!(bench.answer(duty).1, Output::Pass(duty.reference, Unavailable));
+    let said = bench.wait(40 * SECOND, &[duty]);
+    assert!(!said.is_empty() && said.iter().all(|&it| it == Output::Pass(duty.reference, NoData)));
     assert!(bench.script().tests < 30);
 }
 

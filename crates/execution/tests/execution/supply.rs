@@ -14,7 +14,7 @@ struct State {
     stored: BTreeMap<Content, Bytes>,
     waiting: Vec<(Want, oneshot::Sender<Bytes>)>,
     fetches: usize,
-    unreadable: Vec<Content>,
+    unreadable: Vec<(u16, Content)>,
 }
 
 impl Steered {
@@ -32,10 +32,10 @@ impl Steered {
         self.0.lock().unwrap().stored.remove(&Content::of(bytes).unwrap());
     }
 
-    /// It says that it keeps them, and no fetch gives them. So only a prepared copy can serve.
-    pub fn lock_away(&self, bytes: &[u8]) {
+    /// It says that it keeps them for this shard, and no fetch gives them. So only a prepared copy can serve.
+    pub fn lock_away(&self, shard: u16, bytes: &[u8]) {
         self.lose(bytes);
-        self.0.lock().unwrap().unreadable.extend(Content::of(bytes));
+        self.0.lock().unwrap().unreadable.push((shard, Content::of(bytes).unwrap()));
     }
 
     /// The fetches that have neither ended nor been cancelled.
@@ -50,9 +50,9 @@ impl Steered {
 }
 
 impl Supply for Steered {
-    fn keeps(&self, _: u16, content: &Content) -> bool {
+    fn keeps(&self, shard: u16, content: &Content) -> bool {
         let state = self.0.lock().unwrap();
-        state.stored.contains_key(content) || state.unreadable.contains(content)
+        state.stored.contains_key(content) || state.unreadable.contains(&(shard, *content))
     }
 
     fn fetch(&self, want: &Want) -> Fetch {

@@ -10,8 +10,9 @@ use lattice_protocol::{
     Block, Content, Digest, Finding, LaneCount, Manifest, Parent, PassCause, Rules,
 };
 use lattice_rules::{Calibration, Log2, calibration::Profile};
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
 use std::{
+    collections::BTreeSet,
     env, fs,
     path::PathBuf,
     sync::Arc,
@@ -54,6 +55,12 @@ impl Executor for Compiling {
                 burn(Duration::from_millis(500));
             }
             "stopping" if fs::exists("stall")? => kill_process(getpid(), Signal::STOP)?,
+            "failing" if fs::exists("stall")? => return Err("a file has not come".into()),
+            "killed" if fs::exists("stall")? => kill_process(getpid(), Signal::KILL)?,
+            "aborting" if fs::exists("stall")? => std::process::abort(),
+            text if text.starts_with("large") => {
+                return Ok(Some([code.to_ascii_uppercase(), vec![0; 1_000_000]].concat()));
+            }
             "writing" => fs::write("escaped", "")?,
             text => {
                 burn(text.strip_suffix("ms").map_or(Ok(0), str::parse).map(Duration::from_millis)?)
@@ -67,9 +74,12 @@ impl Executor for Compiling {
     }
 
     fn begin_with(&mut self, input: &Input) -> Result<Digest, LocalError> {
+        if input.data().is_some_and(|data| **data == *b"trespass") {
+            fs::write("escaped", "")?;
+        }
         let ends = input.data().map(|data| Digest::of(&[&[data[0], data[data.len() - 1]]]));
         Ok(result_of(
-            input.code().map_or(&[], |code| code.prepared),
+            input.code().and_then(|code| code.prepared.split(|&it| it == 0).next()).unwrap_or(&[]),
             ends.or(input.parent_result()),
         ))
     }
@@ -122,7 +132,8 @@ impl Validator {
         let (preparer, place) =
             (Preparer::isolated::<Compiling>(command(&["--for-code"])), Place::alone());
         let workshop =
-            Workshop::open(preparer, LaneCount::ONE, &home.path().join("prepared"), release);
+            Workshop::open(preparer, LaneCount::ONE, &home.path().join("prepared"), release)
+                .unwrap();
         let supply = Arc::<Steered>::default();
         let larder = Larder::new(0, supply.clone(), || {});
         place.equip(workshop.clone());
@@ -178,6 +189,19 @@ impl Validator {
         assert_eq!(self.answer(duty), Output::Pass(duty.reference, PassCause::Unavailable));
     }
 
+    fn assert_valid_after_a_rest(&mut self, duty: Duty) {
+        let answers = std::iter::repeat_with(|| self.next(&[duty], 1));
+        let is_lack = |it: &Output| *it == Output::Pass(duty.reference, PassCause::NoData);
+        let answer = answers.take(9).find(|it| !is_lack(it));
+        assert!(answer.is_some_and(|it| is_valid(it, duty)), "{answer:?}");
+    }
+
+    fn assert_unable_once_overdue(&mut self, duty: Duty) {
+        while self.next(&[duty], 20) != Output::Pass(duty.reference, PassCause::Unavailable) {
+            assert!(self.now_us < duty.logged_us + 1200 * SECOND_US, "it never passes");
+        }
+    }
+
     /// Waits for them, since they are written after the lanes have their code.
     fn stored(&self, count: usize) -> Vec<PathBuf> {
         let list = || fs::read_dir(self.home.path().join("prepared")).unwrap().flatten();
@@ -207,14 +231,14 @@ pub fn prepared_code_serves_later_blocks_and_starts_but_no_other_release_or_shar
         [(0, 0), (0, 1), (1, 0)].map(|(shard, slot)| validator.duty(shard, slot, "code"));
     validator.assert_valid(first);
     validator.stored(1);
-    validator.supply.lock_away(b"code");
+    validator.supply.lock_away(0, b"code");
     validator.assert_valid(second);
     let mut validator = Validator::at(validator.home, "1.0");
-    validator.supply.lock_away(b"code");
+    validator.supply.lock_away(0, b"code");
     validator.assert_valid(first);
     assert_eq!(validator.next(&[foreign], 20), Output::Pass(foreign.reference, PassCause::NoData));
     let mut validator = Validator::at(validator.home, "1.1");
-    validator.supply.lock_away(b"code");
+    validator.supply.lock_away(0, b"code");
     assert_eq!(validator.next(&[first], 20), Output::Pass(first.reference, PassCause::NoData));
 }
 
@@ -229,7 +253,7 @@ pub fn prepared_code_is_run_only_while_its_bytes_are_kept_for_others() {
     validator.assert_valid(second);
 }
 
-pub fn equal_code_is_prepared_once_for_all_shards_and_kept_for_each() {
+pub fn equal_code_is_prepared_and_kept_once_for_all_shards() {
     let mut validator = Validator::new();
     let duties = Vec::from_iter((0..20).map(|shard| validator.duty(shard, 0, "500ms")));
     let began = Instant::now();
@@ -238,9 +262,9 @@ pub fn equal_code_is_prepared_once_for_all_shards_and_kept_for_each() {
         assert!(duties.iter().any(|&duty| is_valid(answer, duty)), "{answer:?}");
     }
     assert!(began.elapsed() < Duration::from_millis(19 * 500));
-    validator.stored(20);
+    validator.stored(1);
     let mut validator = Validator::at(validator.home, "1.0");
-    validator.supply.lock_away(b"500ms");
+    validator.supply.lock_away(19, b"500ms");
     validator.assert_valid(duties[19]);
 }
 
@@ -301,12 +325,125 @@ pub fn a_preparer_that_sleeps_or_is_stopped_is_tried_again_and_never_counts_agai
             );
         }
         fs::remove_file(stall).unwrap();
-        validator.assert_valid(duty);
+        validator.assert_valid_after_a_rest(duty);
     }
     // Its sleep and its work together are over the limit.
     let mut validator = Validator::new();
     fs::write(validator.home.path().join("stall"), "").unwrap();
     validator.assert_valid(validator.duty(0, 0, "dozing"));
+}
+
+pub fn a_compilers_passing_fault_counts_against_no_block() {
+    for (code, lasts_s) in [("failing", 60), ("killed", 60), ("aborting", 10)] {
+        let mut validator = Validator::new();
+        let (duty, stall) = (validator.duty(0, 0, code), validator.home.path().join("stall"));
+        fs::write(&stall, "").unwrap();
+        while validator.now_us < lasts_s * SECOND_US {
+            let answer = validator.next(&[duty], 10);
+            assert_ne!(answer, Output::Pass(duty.reference, PassCause::Unavailable), "{code}");
+        }
+        fs::remove_file(stall).unwrap();
+        validator.assert_valid_after_a_rest(duty);
+    }
+}
+
+pub fn a_compilers_crashes_count_only_against_the_blocks_that_were_open() {
+    let mut validator = Validator::new();
+    let stall = validator.home.path().join("stall");
+    fs::write(&stall, "").unwrap();
+    validator.assert_unable_once_overdue(validator.duty(0, 0, "aborting"));
+    fs::remove_file(stall).unwrap();
+    validator.assert_valid(validator.duty(0, 1, "aborting"));
+}
+
+impl Validator {
+    fn assert_all_valid(&mut self, mut duties: Vec<Duty>) {
+        while !duties.is_empty() {
+            let answer = self.next(&duties, 1);
+            let answered = duties.iter().position(|&duty| is_valid(answer, duty));
+            duties.remove(answered.unwrap_or_else(|| panic!("{answer:?}")));
+        }
+    }
+}
+
+/// The shelf has room for 16 such codes.
+pub fn a_full_shelf_starves_no_shard() {
+    let mut validator = Validator::new();
+    for shard in 0..20 {
+        validator.assert_all_valid(vec![validator.duty(shard, 0, "large")]);
+    }
+    let many = (0..20).map(|it| validator.duty(it, 1, &format!("large {it}")));
+    validator.assert_all_valid(many.collect());
+}
+
+pub fn a_shard_that_names_many_codes_at_once_has_each_prepared_once() {
+    let mut validator = Validator::new();
+    let codes = Vec::from_iter((0..12).map(|it| format!("code {it}")));
+    (0..).zip(&codes).for_each(|(it, code)| validator.assert_valid(validator.duty(it, 0, code)));
+    let written = |validator: &Validator| {
+        let files = validator.stored(12).into_iter();
+        BTreeSet::from_iter(files.map(|it| it.metadata().unwrap().modified().unwrap()))
+    };
+    let before = written(&validator);
+    let borrowed = (0..).zip(&codes).map(|(slot, code)| validator.duty(12, slot, code));
+    let duties = Vec::from_iter(borrowed.map(|duty| with_data(duty, b"withheld")));
+    validator.next(&duties, 20);
+    assert_eq!(written(&validator), before);
+}
+
+pub fn code_that_is_too_slow_is_tried_once_for_all_shards() {
+    let mut validator = Validator::new();
+    let duties = [0, 1].map(|shard| validator.duty(shard, 0, "999999ms"));
+    validator.assert_unable(duties[0]);
+    validator.supply.lose(b"999999ms");
+    assert_eq!(
+        validator.next(&duties[1..], 4),
+        Output::Pass(duties[1].reference, PassCause::Unavailable)
+    );
+}
+
+pub fn data_that_waits_for_its_code_keeps_no_other_out() {
+    let mut validator = Validator::new();
+    let waiting = |slot: u8| {
+        let data = vec![slot; 32 << 20];
+        let duty = with_data(validator.duty(0, slot.into(), "unsent"), &data);
+        validator.supply.give(data);
+        duty
+    };
+    let mut duties = Vec::from_iter((0..8).map(waiting));
+    validator.supply.lose(b"unsent");
+    let good = with_data(validator.duty(1, 8, "code"), b"data");
+    validator.supply.give("data");
+    duties.push(good);
+    while !is_valid(validator.next(&duties, 1), good) {
+        assert!(validator.now_us < 15 * SECOND_US, "it has no room");
+    }
+}
+
+pub fn prepared_code_keeps_few_files_open() {
+    assert!(this_program("--few-files").status().unwrap().success());
+}
+
+/// In a process of its own, since it lowers the limit.
+pub fn prepare_many_codes_with_few_files() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(64), ..limit }).unwrap();
+    let mut validator = Validator::new();
+    for slot in 0..2 {
+        let many = (0..70).map(|it| validator.duty(it, slot, &format!("code {it}")));
+        let duties = Vec::from_iter(many);
+        duties.chunks(10).for_each(|some| validator.assert_all_valid(some.into()));
+    }
+}
+
+pub fn a_forbidden_act_counts_against_no_block() {
+    let mut validator = Validator::new();
+    validator.assert_valid(validator.duty(0, 0, "code"));
+    validator.supply.give("trespass");
+    let duty = with_data(validator.duty(0, 1, "code"), b"trespass");
+    while validator.now_us < 90 * SECOND_US {
+        assert_eq!(validator.next(&[duty], 20), Output::Pass(duty.reference, PassCause::NoData));
+    }
 }
 
 pub fn a_preparer_is_confined() {
@@ -326,7 +463,10 @@ pub fn invalid_code_makes_its_block_invalid() {
 
 pub fn a_lane_passes_on_code_that_cannot_be_prepared_and_keeps_its_worker() {
     let mut validator = Validator::new();
-    for (shard, code) in (0..).zip(["999999ms", "crashing", "panicking", "huge"]) {
+    for (shard, code) in (2..).zip(["crashing", "panicking"]) {
+        validator.assert_unable_once_overdue(validator.duty(shard, 0, code));
+    }
+    for (shard, code) in (0..).zip(["999999ms", "huge"]) {
         validator.assert_unable(validator.duty(shard, 0, code));
         // It is not tried again for the shard's next block.
         let next = validator.duty(shard, 1, code);

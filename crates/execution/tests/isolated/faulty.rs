@@ -48,6 +48,8 @@ pub const LEAKS: u8 = 23;
 pub const READS_SLOWLY: u8 = 24;
 /// Its error is the id of a process that it has started.
 pub const STARTS_A_HELPER: u8 = 25;
+/// Its first unit needs as much memory as one that `HOLDS_MEMORY`.
+pub const GROWS: u8 = 26;
 
 pub const FREE_UNITS: u64 = 1 << 22;
 pub const RESULT: HexBytes<32> = HexBytes([7; 32]);
@@ -135,6 +137,7 @@ impl Executor for Faulty {
         match run.bug {
             PANICS => panic!("division by zero"),
             EXHAUSTS_MEMORY => drop(black_box(vec![0_u8; 300 << 20])),
+            GROWS => drop(black_box(Vec::<u8>::with_capacity(150 << 20))),
             EXHAUSTS_STACK => _ = black_box(recurse(0)),
             EXITS => process::exit(0),
             SPINS => while black_box(true) {},
