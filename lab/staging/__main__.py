@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from lab.nodes import BrokenError
-from lab.staging import stories
+from lab.staging import carrying_over, stories
 from lab.staging.network import Network, Programs
 
 STORIES = {
@@ -20,6 +20,9 @@ STORIES = {
     "restored": (stories.restored, 4),
     "newcomer": (stories.newcomer, 4),
     "too-early": (stories.too_early, 4),
+    "open-work": (carrying_over.open_work, 7),
+    "stopped": (carrying_over.stopped, 4),
+    "backup": (carrying_over.backup, 4),
     "own-chain": (stories.own_chain, 4),
 }
 
@@ -30,10 +33,16 @@ def parser() -> argparse.ArgumentParser:
         description="Switch networks to a staged program, under load and beside faults.",
         epilog="Exit codes: 0 if every promise was kept, 1 otherwise, 2 for bad input.",
     )
-    top.add_argument("lattice", type=Path, help="today's program")
-    top.add_argument("next", type=Path, help="the one that .ci/builds/next-release makes")
+    top.add_argument("lattice", type=Path, help="the installed program")
+    top.add_argument("next", type=Path, help="that of the next release, or its stand-in")
     top.add_argument("folder", type=Path, help="an empty folder that no other user can write")
     top.add_argument("--chain", type=Path, nargs=2, help="the same two of a chain's own program")
+    top.add_argument(
+        "--client",
+        type=Path,
+        default=Path(__file__).parents[2] / "examples/client.py",
+        help="the installed release's examples/client.py [default: today's]",
+    )
     top.add_argument("--only", choices=STORIES, nargs="+", help="[default: all, side by side]")
     top.add_argument("--validators", type=int, default=7, help="of the story `smooth` [default: 7]")
     return top
@@ -42,7 +51,7 @@ def parser() -> argparse.ArgumentParser:
 def is_kept(name: str, arguments: argparse.Namespace) -> bool:
     story, count = STORIES[name]
     paths = arguments.chain if name == "own-chain" else [arguments.lattice, arguments.next]
-    programs = Programs(*(path.resolve() for path in paths))
+    programs = Programs(*(path.resolve() for path in [*paths, arguments.client]))
     count = arguments.validators if name == "smooth" else count
     try:
         with ExitStack() as cleanup:

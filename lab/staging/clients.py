@@ -90,13 +90,17 @@ class Clients:
         self._producer.join()
         self._pool.shutdown()
 
-    def check(self, validators: Iterable[int]) -> Json:
-        """Every block is accepted, no one is slashed, and these nodes hold what was served."""
+    def check(self, validators: Iterable[int], beside: Iterable[Json] = ()) -> Json:
+        """Every block is accepted, no one is slashed, and these nodes hold what was served.
+
+        `beside` are the verdicts that the story was served, and has judged.
+        """
         self._finish()
         served = self.served()
         demand(len(served) == len(self._blocks), "a block has no verdict")
-        verdicts = sorted((it.verdict for it in served), key=lambda it: it["sequence"])
-        for verdict in verdicts:
+        own = [it.verdict for it in served]
+        verdicts = sorted([*own, *beside], key=lambda it: it["sequence"])
+        for verdict in own:
             is_right = verdict["decision"] == "accept" and not verdict["slashed"]
             demand(is_right, f"the verdict on a good block is {without_proof(verdict)}")
         for validator in validators:

@@ -11,8 +11,10 @@ from checker import formats
 from checker.formats import Json
 from lab.drills.network import demand
 from lab.nodes import Nodes, eventually
+from lab.staging import open_work
 
 SHARDS = 8
+"""Those of the steady load. The next two are for open work, and the last is for a client."""
 HOLDING = "holding finality back"
 
 
@@ -21,22 +23,26 @@ class Programs:
     installed: Path
     """Every start is of this one."""
     next: Path
+    client: Path
+    """The installed release's example."""
 
 
 class Network(Nodes):
-    genesis_options = ""
+    genesis_options = open_work.genesis_options(SHARDS)
 
     def __init__(self, programs: Programs, folder: Path, count: int) -> None:
         folder.mkdir()
         for validator in range(count):
             (folder / f"home{validator}").mkdir()
             (folder / f"staged{validator}").mkdir()
-        self.next = programs.next
+        self.next, self.client = programs.next, programs.client
+        version = subprocess.run([self.next, "--version"], capture_output=True, check=True).stdout
+        self.next_version = version.decode().split()[1]
         self.piping: set[int] = set()
         """Those whose key comes through a pipe."""
         self.has_run = False
         self.options: list[str] = []
-        super().__init__(str(programs.installed), folder, count, SHARDS)
+        super().__init__(str(programs.installed), folder, count, SHARDS + 3)
         self.everyone = range(count)
         self.quorum = formats.quorum({"validators": count})
 
@@ -93,7 +99,7 @@ class Network(Nodes):
 
     def runs_next(self, validator: int) -> bool:
         status = self.ask(validator, "/v1/status")
-        return bool(status) and status["version"].endswith("+next")
+        return bool(status) and status["version"] == self.next_version
 
     def await_next(self, validators: Iterable[int]) -> None:
         """Each runs the next release, in the process that was started."""
@@ -104,6 +110,12 @@ class Network(Nodes):
                 return self.runs_next(validator) or None
 
             eventually(f"validator {validator} to run the next release", attempt)
+
+    def start_next(self, validator: int) -> None:
+        """As an operator does who has installed it."""
+        installed, self.lattice = self.lattice, str(self.next)
+        self.start(validator)
+        self.lattice = installed
 
     def snapshot(self, validator: int) -> None:
         """Of a stopped node's data and signing record."""

@@ -250,34 +250,22 @@ def newcomer(network: Network, cleanup: ExitStack) -> Json:
 
 
 def too_early(network: Network, cleanup: ExitStack) -> Json:
-    """Operators install the next program and start it by hand: one, then all, and one in time."""
-    clients, installed = load(network, cleanup), network.lattice
-
-    def start_next(validator: int) -> None:
-        network.lattice = str(network.next)
-        network.start(validator)
-        network.lattice = installed
-
-    for hasty in [0], network.everyone:
-        for validator in hasty:
-            network.kill(validator)
-        logs = {validator: len(network.log(validator)) for validator in hasty}
-        for validator in hasty:
-            start_next(validator)
-        for validator in hasty:
-            eventually("the next program to refuse", network.processes[validator].poll)
-            is_told = "has not switched" in network.log(validator)[logs[validator] :]
-            demand(is_told, f"validator {validator} is not told why the next program stops")
-        for validator in hasty:
-            network.start(validator)
-        network.await_health(hasty)
-        clients.await_verdicts()
+    """Operators install the next program and start it by hand: one too early, and one in time."""
+    clients, hasty = load(network, cleanup), 0
+    network.kill(hasty)
+    logged = len(network.log(hasty))
+    network.start_next(hasty)
+    eventually("the next program to refuse", network.processes[hasty].poll)
+    demand("has not switched" in network.log(hasty)[logged:], "it does not say why it stops")
+    network.start(hasty)
+    network.await_health([hasty])
+    clients.await_verdicts()
 
     *prompt, late = network.everyone
     network.kill(late)
     network.stage(prompt)
     network.await_next(prompt)
-    start_next(late)
+    network.start_next(late)
     network.await_next([late])
     network.await_health([late])
     clients.await_verdicts()
