@@ -35,6 +35,7 @@ RULES = (
     "high_penalty_percent",
 )
 MOST_SEATS = 2000
+PIECE_BYTES = 16_384
 U64_MAX = 2**64 - 1
 GUARD = 1 << 31
 """The mark of a guarded report, in its probe."""
@@ -148,6 +149,24 @@ def parent_of(verdict: Json) -> bytes:
     """The 68 bytes by which its block names a parent, or none."""
     parts = statement(verdict)[78:]
     return parts[1:69] if parts[:1] == b"\x01" else b""
+
+
+def content_of(content: bytes) -> Json:
+    """How a block names its data or its code."""
+    pieces = (content[at : at + PIECE_BYTES] for at in range(0, len(content), PIECE_BYTES))
+    level = [sha256(b"\0" + piece) for piece in pieces]
+    while len(level) > 1:
+        pairs = (level[at : at + 2] for at in range(0, len(level), 2))
+        level = [sha256(b"\x01" + b"".join(pair)) if pair[1:] else pair[0] for pair in pairs]
+    return {"length": len(content), "root": b"".join(level).hex()}
+
+
+def contents(verdict: Json) -> dict[str, Json]:
+    """What its block names as its `data` and its `code`."""
+    parts, named = statement(verdict)[78 + (69 if parent_of(verdict) else 0) :], {}
+    for tag, length, root in struct.iter_unpack(">BI32s", parts):
+        named[{2: "data", 3: "code"}[tag]] = {"length": length, "root": root.hex()}
+    return named
 
 
 def as_parent(verdict: Json) -> bytes:

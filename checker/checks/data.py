@@ -53,8 +53,8 @@ def supplies(history: History, block: Json, end: float) -> list[Supply]:
     return found
 
 
-def excused_s(history: History, place: Place, block: Json, end: float) -> float:
-    """The part of its wait that its data excuses. An open dispute must end with or without that."""
+def excused(history: History, place: Place, block: Json, end: float) -> list[tuple[float, float]]:
+    """The parts of its wait that its data excuses. An open dispute must end without that too."""
     announced = (
         event.received
         for event in history.record.events
@@ -64,7 +64,7 @@ def excused_s(history: History, place: Place, block: Json, end: float) -> float:
     )
     short = [supply for supply in supplies(history, block, end) if supply.is_short]
     until = min(announced, default=end) if short else end
-    return sum(max(0, min(supply.end, until) - supply.start) for supply in short)
+    return [(supply.start, min(supply.end, until)) for supply in short]
 
 
 def check(history: History, findings: Findings) -> None:

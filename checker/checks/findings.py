@@ -38,6 +38,7 @@ CHECKS = {
     "right-answer": ("P7", "no bad block is accepted, and no good one rejected unless forced"),
     "one-chain": ("P7", "an accepted block names its shard's head, and an orphan never could"),
     "open-shard": ("P7", "only blocks that came while their shard was open get verdicts"),
+    "kept-bytes": ("P8", "an accepted block's bytes are served for their time, and no others"),
     "one-block": ("API", "one block holds a slot, and its receipts say which"),
     "forgery": ("API", "forged and malformed requests get a 4xx and leave no trace"),
     "answers": ("API", "answers have a documented status, and are about what was asked"),

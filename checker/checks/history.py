@@ -12,6 +12,7 @@ from checker.formats import Json, Place
 from checker.record import Event, Exchange, Record
 
 ONE_VERDICT = re.compile(r"/v1/verdicts/(\d+)/(\d+)")
+DOWNLOAD = re.compile(r"/v1/blocks/(\d+)/(\d+)/(data|code)")
 
 
 @dataclass

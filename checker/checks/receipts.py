@@ -5,7 +5,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from checker import formats
 from checker.checks.findings import Findings
-from checker.checks.history import History, asked_place
+from checker.checks.history import DOWNLOAD, History, asked_place
 from checker.formats import Json, Place
 from checker.record import Exchange
 
@@ -140,7 +140,8 @@ def _check_answers(history: History, findings: Findings) -> None:
             findings,
         )
     for exchange in history.exchanges:
-        if exchange.body is None and exchange.status not in TRY_AGAIN:
+        is_read = exchange.body is None and not DOWNLOAD.fullmatch(exchange.path)
+        if is_read and exchange.status not in TRY_AGAIN:
             findings.expect("answers", _is_fitting(exchange), f"{exchange} got {exchange.status}")
 
 

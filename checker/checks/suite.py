@@ -10,6 +10,7 @@ from checker.checks import (
     data,
     events,
     honesty,
+    keeping,
     procedure,
     proofs,
     receipts,
@@ -36,5 +37,6 @@ def check_record(
         module.check(history, findings)
     chains.check(history, findings)
     data.check(history, findings)
+    keeping.check(history, findings)
     timing.check(history, findings)
     return findings

@@ -34,20 +34,31 @@ def time_with_quorum(excused: list[Period], start: float, end: float) -> float:
     return end - start - sum(max(0, min(end, b) - max(start, a)) for a, b in excused)
 
 
+def _merged(periods: list[Period]) -> list[Period]:
+    """The same times, with no moment in two of them."""
+    merged: list[Period] = []
+    for start, end in sorted(period for period in periods if period[0] < period[1]):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end)
+        else:
+            merged.append((start, end))
+    return merged
+
+
 def check(history: History, findings: Findings) -> None:
     seatings, declared = history.seatings, history.declared
     excused = outages(seatings, history.faults + declared)
     submissions, known = _submissions(history), history.known_blocks()
-    for block, start in submissions.items():
+    unsubmitted: dict[Place, list[Period]] = {}
+    """When each, or an open ancestor, was not yet submitted with its data."""
+    for block, start in sorted(submissions.items()):
         seen = history.first_seen.get(block)
         end = seen.source.received if seen else history.last_answered
-        wait = time_with_quorum(excused, start, end)
-        wait -= data.excused_s(history, block, known[block], end)
-        if wait > DEADLINE_S and (parent := chains.parent_place(history, block)) in submissions:
-            decided = history.first_seen.get(parent)
-            wait = (
-                time_with_quorum(excused, min(decided.source.received, end), end) if decided else 0
-            )
+        periods = data.excused(history, block, known[block], end)
+        if (parent := chains.parent_place(history, block)) in unsubmitted:
+            periods += [(start, submissions[parent]), *unsubmitted[parent]]
+        unsubmitted[block] = _merged([period for period in periods if period[1] > start])
+        wait = time_with_quorum(_merged(excused + unsubmitted[block]), start, end)
         if seen or wait > DEADLINE_S:
             state = "was final" if seen else "was still not final"
             findings.expect(

@@ -10,7 +10,7 @@ from contextlib import closing
 from http.client import HTTPConnection, HTTPException
 from urllib.parse import quote, urlsplit
 
-from checker.formats import Json, with_numbers
+from checker.formats import Json, content_of, with_numbers
 from checker.record import Event, Exchange, Setup, Writer
 
 READ_TIMEOUT_S = 3.0
@@ -57,7 +57,9 @@ class Client:
                     text = body if isinstance(body, str) else json.dumps(body)
                     connection.request("POST", path, text, {"Content-Type": "application/json"})
                 response = connection.getresponse()
-                status, answer = response.status, _parse(response.read())
+                status = response.status
+                is_download = status == 200 and path.endswith(("/data", "/code"))
+                answer = (content_of if is_download else _parse)(response.read())
                 retry_after = response.getheader("Retry-After")
         except (OSError, HTTPException) as error:
             status, answer = None, repr(error)

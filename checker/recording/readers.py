@@ -105,9 +105,10 @@ class Readers:
             lambda: self._read_stakes(node),
             lambda: client.get(node, "/v1/stakes"),
             lambda: client.get(node, "/v1/alarms"),
+            lambda: client.get(node, "/v1/blocks/{}/{}/data".format(*self._final[start])),
         ]
         unproved = 0 if client.setup.are_followers else 1
-        random.choices(reads, weights=[49, 37, 9, unproved, 2, 2 * unproved])[0]()
+        random.choices(reads, weights=[49, 37, 9, unproved, 2, 2 * unproved, 10])[0]()
 
     def _read_stakes(self, node: int) -> None:
         """With the handovers that they may owe to."""

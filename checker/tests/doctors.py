@@ -329,6 +329,9 @@ DOCTORS: dict[str, dict[str, Doctor]] = {
         "an orphan that was next": quorum_signs(3, decision="reject", extension=b"orphan".hex()),
     },
     "open-shard": {"a shard that was never added": quorum_signs(0, shard=7)},
+    "kept-bytes": {
+        "bytes that it does not name": becomes("no data", status=200, answer={"length": 1}),
+    },
     "one-block": {
         "both counted": adds(post(1, block(0, "ff"), "counted")),
         "the winner was refused": adds(post(3, block(1), 409)),

@@ -216,6 +216,7 @@ def exchanges(final: list[Json]) -> dict[str, Exchange]:
         "read": get(1, 11, "/v1/verdicts/0/1", proved(final[:3], 1)),
         "status": status(1, 12, 3, uptime_s=20),
         "stakes": get(1, 12, "/v1/validators", {"height": 3, "validators": stakes}),
+        "no data": get(1, 13, "/v1/blocks/0/0/data", {}, 404),
         "offences": get(1, 13, "/v1/validators/3", {"offences": []}),
         "block in outage": post(25, block(3), "pending"),
         "block after outage": post(101, block(3), "counted"),

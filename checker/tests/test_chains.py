@@ -1,11 +1,11 @@
 import unittest
 
 from checker import formats
-from checker.checks import chains
+from checker.checks import chains, timing
 from checker.checks.findings import Findings
-from checker.checks.history import History
+from checker.checks.history import History, Sighting
 from checker.formats import Json
-from checker.tests.sample import Sample, block
+from checker.tests.sample import Sample, block, get
 
 FIRST = {"slot": 0, "digest": "00" * 32, "result": "00" * 32}
 
@@ -49,3 +49,31 @@ class Chains(unittest.TestCase):
         self.assertEqual(broken((1, self.second, "accept")), [])
         both = broken((1, self.second, "accept"), (2, self.rival, "accept"))
         self.assertEqual(both, ["one-chain"])
+
+
+def late(*lives: tuple[float, float]) -> int:
+    """Of blocks in a row, each with its time of submission and of verdict."""
+    sample, parent, verdicts = Sample(), FIRST, []
+    for slot, (submitted_s, final_s) in enumerate(lives, 10):
+        it = child(parent, slot)
+        sample.blocks.append(
+            {"shard": 0, "slot": slot, "truth": "good", "submitted_s": submitted_s}
+        )
+        verdicts.append((it | {"extension": (b"\0" + formats.block_bytes(it)).hex()}, final_s))
+        parent = named(it)
+    history, findings = History(sample.record(), []), Findings()
+    for verdict, final_s in verdicts:
+        history.verdicts[formats.place(verdict)] = verdict
+        history.first_seen[formats.place(verdict)] = Sighting(verdict, get(0, final_s, "", verdict))
+    timing.check(history, findings)
+    return len(findings.failures["deadline"])
+
+
+class Waits(unittest.TestCase):
+    def test_a_childs_minute_does_not_begin_anew_at_its_parents_verdict(self) -> None:
+        self.assertEqual(late((200, 250), (202, 261), (204, 263)), 0)
+        self.assertEqual(late((200, 250), (202, 290), (204, 330)), 2)
+
+    def test_it_begins_once_all_its_open_ancestors_are_submitted(self) -> None:
+        self.assertEqual(late((240, 290), (202, 295), (204, 299)), 0)
+        self.assertEqual(late((240, 290), (202, 295), (204, 301)), 1)

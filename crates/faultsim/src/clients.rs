@@ -25,8 +25,8 @@ pub struct Made {
     pub at: Millis,
     /// For one of the last blocks.
     pub kind: Option<Kind>,
-    /// It has its minute from this one's verdict.
-    pub parent: Option<BlockRef>,
+    /// When it and all its ancestors are submitted, which begins its minute.
+    pub minute_from: Millis,
     /// No quorum can get its data, or an ancestor's, so it is owed no verdict (P5).
     pub is_withheld: bool,
     send_bytes_at: Millis,
@@ -112,13 +112,13 @@ impl Clients {
                 let parent = self.made.iter().rfind(is_parent);
                 let is_withheld =
                     self.script.is_withheld(&planned) || parent.is_some_and(|it| it.is_withheld);
-                let parent = parent.map(|it| it.block);
+                let minute_from = parent.map_or(at, |it| it.minute_from.max(at));
                 self.made.push(Made {
                     block: block.reference(),
                     at,
                     send_bytes_at: if block.data.is_some() { at } else { Millis::MAX },
                     kind,
-                    parent,
+                    minute_from,
                     is_withheld,
                 });
                 self.unlogged.push(Unlogged::new(keys, block, now));

@@ -1,5 +1,6 @@
 //! The run's client. It knows the nodes only through their HTTP API.
 
+mod downloader;
 mod examiner;
 mod meter;
 mod operators;
@@ -29,7 +30,7 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{sync::Semaphore, task::JoinSet, time::sleep};
 use watcher::Sightings;
 
 /// A verdict's time is its first sight on any of this many nodes.
@@ -54,6 +55,8 @@ pub struct Observer {
     nodes: Vec<Node>,
     out: PathBuf,
     sightings: Mutex<Sightings>,
+    /// Turns to offer a block. Each offer holds a connection, and a backlog has tens of thousands.
+    offers: Semaphore,
     /// Every verdict, as it was first served, by many different nodes.
     history: Mutex<Vec<ProvedVerdict>>,
     estimates: Mutex<Estimates>,
@@ -71,6 +74,7 @@ impl Observer {
         clock: ScenarioClock,
         urls: impl Iterator<Item = String>,
         out: &Path,
+        most_offers: usize,
     ) -> Result<Arc<Self>> {
         let connections = Client::new("");
         let mut earlier = meter::recall(&out.join(files::TALLIES));
@@ -85,6 +89,7 @@ impl Observer {
             genesis: files::read_json(&out.join(files::GENESIS))?,
             nodes: (0..).zip(urls).map(node).collect(),
             sightings: Mutex::new(Sightings::open(&plan, &out.join(files::SIGHTINGS))?),
+            offers: Semaphore::new(most_offers),
             history: Mutex::default(),
             estimates: Mutex::default(),
             handovers: Mutex::default(),
@@ -145,6 +150,7 @@ impl Observer {
         self.poll_all().await;
         self.complete_history().await;
         let (answers, unreachable) = self.examine(end_s).await;
+        let downloads = self.download(&self.untroubled_nodes(end_s)).await;
 
         let tallies = || self.nodes.iter().map(|node| (node.id, locked(&node.tally)));
         let (silences, unanswered): (Vec<_>, _) =
@@ -163,6 +169,7 @@ impl Observer {
             unanswered,
             eras,
             handovers_s: locked(&self.handovers).iter().map(|&(seen_s, _)| seen_s).collect(),
+            downloads,
             ..Measurements::default()
         };
         let (genesis, blocks) = (self.genesis.clone(), sightings.blocks.clone());

@@ -39,7 +39,7 @@ Examples:
   lattice run my.toml --blocks blocks.jsonl      A chain's own blocks, on this program's executor
   lattice run my.toml --hosts a,b,c --host b     On each of three machines, naming itself
 
-Exit codes: 0 if promises P1 to P7 held, 1 if one broke, 2 for bad input, 3 if the network did
+Exit codes: 0 if promises P1 to P8 held, 1 if one broke, 2 for bad input, 3 if the network did
 not start or the first host is lost.";
 
 /// How long after the drain's limit a host goes on without word from the first.
@@ -221,7 +221,13 @@ impl Site {
         tell!("Starting {validators} validators at CPU share {share}. Records go to {out}");
         let mut fleet = Fleet::new(self, &session, clock.clone())?;
         let urls = (0..validators).map(|validator| self.layout.api(validator));
-        let observer = Observer::new(self.plan.clone(), clock.clone(), urls, &self.folders.out)?;
+        let observer = Observer::new(
+            self.plan.clone(),
+            clock.clone(),
+            urls,
+            &self.folders.out,
+            capacity::most_offers(),
+        )?;
         if clock.seconds().is_none() {
             let ready = observer.clone().wait_until_ready(self.layout.is_spread());
             fleet.while_starting(tokio::spawn(ready)).await???;

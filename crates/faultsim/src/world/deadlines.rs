@@ -121,9 +121,7 @@ impl World<'_> {
         let newest = self.clients.made.last().map_or(0, |made| made.at);
         let mut longest = debt.since(newest.max(self.swapped_at)).max(unparked.unwrap_or(0));
         for made in self.clients.made.iter().filter(is_awaited) {
-            let parents =
-                made.parent.map(|it| self.history.decided.get(&it).map_or(self.now, |it| it.at));
-            longest = longest.max(debt.since(made.at.max(parents.unwrap_or(0))));
+            longest = longest.max(debt.since(made.minute_from));
             if let Some(decided) = self.history.decided.get(&made.block) {
                 self.summary.longest_lag_ms =
                     debt.since(decided.at).max(self.summary.longest_lag_ms);

@@ -59,10 +59,10 @@ fn shortages(records: &Records, record: &BlockRecord) -> impl Iterator<Item = Ra
     supplies(records, record).into_iter().filter(|it| it.holders < it.quorum).map(|it| it.span)
 }
 
-/// The part of its wait that its data excuses. An open dispute must end with or without that.
-pub fn excused_s(records: &Records, record: &BlockRecord) -> f64 {
+/// The parts of its wait that its data excuses. An open dispute must end with or without that.
+pub fn excused(records: &Records, record: &BlockRecord) -> impl Iterator<Item = Range<f64>> {
     let until_s = record.disputed_s.unwrap_or(f64::INFINITY);
-    shortages(records, record).map(|span| (span.end.min(until_s) - span.start).max(0.0)).sum()
+    shortages(records, record).map(move |span| span.start..span.end.min(until_s))
 }
 
 /// Whether P3 rejected it because no quorum could get its data during its dispute.

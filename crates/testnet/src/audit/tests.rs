@@ -4,6 +4,7 @@ mod answers;
 mod chains;
 mod changes;
 mod data;
+mod keeping;
 mod seats;
 
 use super::{Promise::*, *};

@@ -7,10 +7,11 @@ use super::{CONCURRENCY, Node, Observer, locked, watcher::PAGE_VERDICTS};
 use crate::{
     availability::Availability,
     records::{Answer, Seated, Silence},
-    scenario::VERDICT_LIMIT,
+    scenario::{Event, Kind, VERDICT_LIMIT},
 };
 use futures::{StreamExt, stream};
 use lattice_api::client::ClientError;
+use lattice_protocol::ValidatorId;
 use std::{ops::Range, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,9 +26,7 @@ impl Observer {
     /// Also returns the nodes that should have been up and could not be reached.
     pub(super) async fn examine(&self, end_s: f64) -> (Vec<Answer>, Vec<Silence>) {
         let (began, owed) = (Instant::now(), locked(&self.history).len() as u64);
-        let planned = Availability::promised(&self.plan, &[]);
-        let connected = planned.reseated(vec![(end_s, self.last_proved_seats())]).quorum_at(end_s);
-        let end = Duration::from_secs_f64(end_s);
+        let (connected, end) = (self.connected(end_s), Duration::from_secs_f64(end_s));
         let is_stopped = |node: &Node| {
             self.plan
                 .events_of(node.id)
@@ -64,6 +63,21 @@ impl Observer {
             }
         }
         (answers, silences)
+    }
+
+    fn connected(&self, end_s: f64) -> Vec<ValidatorId> {
+        let planned = Availability::promised(&self.plan, &[]);
+        planned.reseated(vec![(end_s, self.last_proved_seats())]).quorum_at(end_s)
+    }
+
+    /// Those of the connected that the scenario no longer keeps from the data, and never had lie.
+    pub(super) fn untroubled_nodes(&self, end_s: f64) -> Vec<&Node> {
+        let end = Duration::from_secs_f64(end_s);
+        let troubles =
+            |it: &Event| it.kind.is_dishonest() || (it.kind == Kind::NoData && it.covers(end));
+        let connected = self.connected(end_s).into_iter();
+        let untroubled = connected.filter(|&id| !self.plan.events_of(id).any(troubles));
+        untroubled.map(|id| &self.nodes[usize::from(id)]).collect()
     }
 
     fn last_proved_seats(&self) -> Seated {

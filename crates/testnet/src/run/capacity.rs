@@ -58,6 +58,11 @@ pub fn allow_many_connections() -> std::io::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
+/// How many blocks the client may offer at once. The other files are for idle connections and the records.
+pub fn most_offers() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(1 << 20, |files| files as usize / 4)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

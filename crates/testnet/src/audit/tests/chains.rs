@@ -41,16 +41,30 @@ fn an_orphan_that_is_accepted_or_could_have_been_breaks_p7() {
 }
 
 #[test]
-fn a_child_has_its_minute_from_its_parents_verdict() {
-    let late_after = |parents_wait_s: f64| {
-        let mut records = LINKED.clone();
-        let (&(shard, slot), &parent) = records.plan.parents.iter().nth(1).unwrap();
-        for block in records.blocks.iter_mut().filter(|it| it.shard == shard) {
-            let wait_s =
-                [(parent, parents_wait_s), (slot, 90.0)].into_iter().find(|it| it.0 == block.slot);
-            block.final_s = wait_s.map(|it| block.submitted_s + it.1).or(block.final_s);
-        }
-        Audit::of(&records).breach_count(P5)
+fn a_childs_minute_does_not_begin_anew_at_its_parents_verdict() {
+    assert_eq!(late_in_a_chain([(0.0, 50.0), (2.0, 61.0), (4.0, 63.0)]), 0);
+    assert_eq!(late_in_a_chain([(0.0, 50.0), (2.0, 90.0), (4.0, 130.0)]), 2);
+}
+
+#[test]
+fn it_begins_once_all_its_open_ancestors_are_submitted() {
+    assert_eq!(late_in_a_chain([(40.0, 90.0), (2.0, 95.0), (4.0, 99.0)]), 0);
+    assert_eq!(late_in_a_chain([(40.0, 90.0), (2.0, 95.0), (4.0, 101.0)]), 1);
+}
+
+/// Gives three blocks in a row these times of submission and of verdict, and counts P5's breaches.
+fn late_in_a_chain(lives: [(f64, f64); 3]) -> usize {
+    let mut records = LINKED.clone();
+    let parents = &records.plan.parents;
+    let line = |(&(shard, last), &middle): (&(u16, u32), &u32)| {
+        let first = *parents.get(&(shard, middle))?;
+        parents.contains_key(&(shard, first)).then_some((shard, [first, middle, last]))
     };
-    assert_eq!([late_after(50.0), late_after(10.0)], [0, 1]);
+    let (shard, slots) = parents.iter().find_map(line).unwrap();
+    for block in records.blocks.iter_mut().filter(|it| it.shard == shard) {
+        if let Some(nth) = slots.iter().position(|&slot| slot == block.slot) {
+            (block.submitted_s, block.final_s) = (lives[nth].0, Some(lives[nth].1));
+        }
+    }
+    Audit::of(&records).breach_count(P5)
 }
