@@ -250,16 +250,20 @@ def newcomer(network: Network, cleanup: ExitStack) -> Json:
 
 
 def too_early(network: Network, cleanup: ExitStack) -> Json:
-    """Operators install the next program and start it by hand: one too early, and one in time."""
-    clients, hasty = load(network, cleanup), 0
-    network.kill(hasty)
-    logged = len(network.log(hasty))
-    network.start_next(hasty)
-    eventually("the next program to refuse", network.processes[hasty].poll)
-    demand("has not switched" in network.log(hasty)[logged:], "it does not say why it stops")
-    network.start(hasty)
-    network.await_health([hasty])
-    clients.await_verdicts()
+    """Operators install the next program and start it by hand: two too early, and one in time."""
+    clients = load(network, cleanup)
+    for hasty, has_lost_its_disk in (0, False), (1, True):
+        network.kill(hasty)
+        if has_lost_its_disk:
+            shutil.rmtree(network.folder / f"home{hasty}")
+            (network.folder / f"home{hasty}").mkdir()
+        logged = len(network.log(hasty))
+        network.start_next(hasty)
+        eventually("the next program to refuse", network.processes[hasty].poll)
+        demand("has not switched" in network.log(hasty)[logged:], "it does not say why it stops")
+        network.start(hasty)
+        network.await_health([hasty])
+        clients.await_verdicts()
 
     *prompt, late = network.everyone
     network.kill(late)

@@ -21,8 +21,11 @@ pub async fn refuse_before_the_switch(
     listen: SocketAddr,
 ) -> anyhow::Result<()> {
     let used = ratchet::last_user(&config.data, Some(record)).map(|mark| mark.release.protocol);
-    let ends_by_a_switch = |it: &u16| (FIRST_PROTOCOL_THAT_STAGES..PROTOCOL_VERSION).contains(it);
-    let Some(earlier) = used.filter(ends_by_a_switch) else { return Ok(()) };
+    // An empty disk shows nothing, and the network may still run any protocol since its first.
+    let may_run = used.unwrap_or(genesis.genesis().version.max(FIRST_PROTOCOL_THAT_STAGES));
+    if !(FIRST_PROTOCOL_THAT_STAGES..PROTOCOL_VERSION).contains(&may_run) {
+        return Ok(());
+    }
     let signing = signing_record::open(config, genesis.id(), record)?;
     let disk = Arc::new(FolderDisk::open(&config.data)?.with_record(signing.path()));
     let mut socket = UdpSocket::bind(listen, genesis.genesis())?;
@@ -41,8 +44,8 @@ pub async fn refuse_before_the_switch(
     ensure!(
         !is_too_early,
         "the network has not switched to protocol {PROTOCOL_VERSION}, and over a third of its \
-         validators run an earlier one, so this program has left the files to protocol {earlier}. \
-         Start that release's program, and stage this one (docs/upgrades.md)"
+         validators run an earlier one, so this program has left the files alone. Start their \
+         release's program, and stage this one (docs/upgrades.md)"
     );
     Ok(())
 }
