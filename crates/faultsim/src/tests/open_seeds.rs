@@ -133,12 +133,3 @@ fn known_issue_k85_seed_844005_keeps_its_minute() {
     assert!(!is_held_up, "bytes on thin lines held up the log");
     panic!("{error:#}");
 }
-
-/// The witness rests as a spare in the one view that the snapshots lack (`journal/the-sweep-before-0.7.0.md`).
-#[test]
-#[should_panic(expected = "the last height was replaced")]
-fn known_issue_k87_seed_92840006_keeps_its_last_height() {
-    let Err(error) = run(&Plan::new(92_840_006)) else { return };
-    assert!(!error.root_cause().to_string().starts_with("fork:"), "the last height was replaced");
-    panic!("{error:#}");
-}

@@ -33,7 +33,6 @@ impl Replica {
         certified: CertifiedBallot,
         now: Instant,
     ) {
-        let Some(certified) = self.put_off_notarization(from, certified, now) else { return };
         // Whether it may rest in its next turn depends on this finalization.
         let is_own_turn = self.is_spare_in(certified.ballot.view);
         let (ballot, Deferred { is_allowed, unchecked }) = (certified.ballot, &mut self.deferred);

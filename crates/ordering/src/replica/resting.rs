@@ -1,19 +1,17 @@
 //! When this node, as a [spare](crate::spares), casts no vote.
 //!
 //! Safety never needs a vote, and whatever vote it does cast is checked and stored as any other.
+//! It takes a voter's lock all the same, since it may be the only witness of a rollback.
 //! For progress it is enough that a prod ends the rest. The other conditions save that prod.
 
 #[cfg(test)]
 mod tests;
 
 use super::{Action, Replica};
-use crate::{
-    CertifiedBallot, Progress, is_spare, next_term_start, spares::SPARE_EVERY, spares_in, term_of,
-};
-use lattice_link::timers::{ms, ticks};
-use lattice_protocol::{Signers, ValidatorId, VoteKind};
+use crate::{CertifiedBallot, Progress, is_spare, next_term_start, spares::SPARE_EVERY, spares_in};
+use lattice_link::timers::ms;
+use lattice_protocol::{Signers, VoteKind};
 use std::time::Duration;
-use tokio::time::Instant;
 
 /// Spares that were needed go on voting until a multiple of this. So all try resting at one view,
 /// and the missing cost a prod only then.
@@ -21,8 +19,6 @@ const SHIFT_VIEWS: u64 = 16;
 /// Spares count as needed if over one in so many validators is a spare that has signed. A few always
 /// vote for reasons of their own, such as a lost datagram.
 const FEW_SPARES: usize = 50;
-/// For the finalization that would spare a notarization its check. Votes seldom take longer.
-const FINALIZATION_AWAITED_FOR: Duration = ticks(3);
 /// Without the spares a quorum needs its farthest site, so they rest only where most peers are near.
 const NEAR_ROUND_TRIP: Duration = ms(60);
 /// Busy hosts delay echoes too, and they gain most from a rest. Distances do not change so quickly.
@@ -38,8 +34,6 @@ pub struct Rest {
     near_until: u64,
     /// unless enough echoes have shown otherwise (`journal/shorter-heights.md`).
     are_many_far: bool,
-    /// A notarization that has not been checked, with its sender and time of arrival.
-    unchecked: Option<(ValidatorId, CertifiedBallot, Instant)>,
 }
 
 impl Replica {
@@ -110,7 +104,7 @@ impl Replica {
 
     /// A collector lacks such a vote. That calls only the view's spares: its voters are prodded
     /// whenever they are slow. The prod's own view is only its sender's word.
-    pub(super) fn end_rest(&mut self, kind: VoteKind, view: u64, now: Instant) {
+    pub(super) fn end_rest(&mut self, kind: VoteKind, view: u64) {
         let (is_spare, view) = (self.is_spare_in(view), view.min(self.progress().view + 1));
         let until = match kind {
             VoteKind::Notarize if is_spare => view.next_multiple_of(SHIFT_VIEWS),
@@ -120,56 +114,6 @@ impl Replica {
         if until > self.rest.called_until {
             self.rest.called_until = until;
             self.actions.push(Action::Called);
-        }
-        self.check_notarization(now);
-    }
-
-    /// The last view that a finalize vote in `view` claims on disk, so that the next notarize vote
-    /// needs no sync of the record. A node that restarts sits these out, so they lie in one term.
-    pub(super) fn view_to_claim_after(&self, view: u64) -> u64 {
-        let skips_one = self.is_spare_in(view + 1) && term_of(view + 1) == term_of(view + 2);
-        view + 1 + u64::from(skips_one)
-    }
-
-    /// A finalization shows all that its view's notarization does. So a node that needs no lock waits
-    /// for that, and learns what is final at no further cost, unless its lane waits for the batch.
-    /// Returns a certificate that cannot wait.
-    pub(super) fn put_off_notarization(
-        &mut self,
-        from: ValidatorId,
-        certified: CertifiedBallot,
-        now: Instant,
-    ) -> Option<CertifiedBallot> {
-        let view = self.progress().view;
-        let proposal = self.leaders_proposal(view).map(|held| &held.proposal);
-        let may_wait = proposal
-            .is_some_and(|it| (it.leader(), it.ballot()) == (from, &certified.ballot))
-            && self.rest.unchecked.as_ref().is_none_or(|(_, it, _)| it.ballot.view < view)
-            && self.leader(view + 1) != Some(self.me)
-            && self.rests_in(view)
-            && !self.leaves_batch_to_voters();
-        if !may_wait {
-            return Some(certified);
-        }
-        self.rest.unchecked = Some((from, certified, now));
-        None
-    }
-
-    pub(super) fn check_notarization_if_due(&mut self, now: Instant) {
-        if self
-            .rest
-            .unchecked
-            .as_ref()
-            .is_some_and(|&(.., at)| now >= at + FINALIZATION_AWAITED_FOR)
-        {
-            self.check_notarization(now);
-        }
-    }
-
-    /// It costs nothing once a finalization has made it no news.
-    fn check_notarization(&mut self, now: Instant) {
-        if let Some((from, certified, _)) = self.rest.unchecked.take() {
-            self.on_certified(from, certified, now);
         }
     }
 }

@@ -5,8 +5,9 @@ use crate::{
     Action, Ballot, Delays, Message, Ticket,
     fixtures::{secret, vote},
     replica::tests::network::{Network, finalize},
+    term_of,
 };
-use lattice_protocol::Certificate;
+use lattice_protocol::{Certificate, ValidatorId};
 use std::ops::Range;
 
 struct Log {
@@ -109,13 +110,36 @@ fn a_spare_votes_if_many_peers_are_far_though_its_usual_round_trip_is_a_neighbou
 }
 
 #[test]
-fn a_spare_checks_only_the_finalization_even_while_it_may_defer_others() {
+fn a_spare_saves_its_lock_without_a_vote_and_checks_the_finalization_though_it_may_defer_others() {
     let mut log = Log::at(4);
     log.network.replica.allow_deferring(true, log.network.now);
     let ballot = log.propose();
-    assert!(log.certify_without_spares(ballot).is_empty());
+    log.certify_without_spares(ballot);
+    assert_eq!(log.network.votes(), []);
+    assert_eq!((log.network.saved.locked_view(), log.network.saved.voted), (4, 5));
     log.certify_without_spares(finalize(ballot));
     assert_eq!(log.network.replica.progress(), Progress { view: 5, notarized: 4, finalized: 4 });
+}
+
+#[test]
+fn a_voter_that_has_missed_the_notarization_saves_the_finalization_as_its_lock() {
+    let mut log = Log::at(2);
+    let ballot = log.propose();
+    log.certify_without_spares(finalize(ballot));
+    assert_eq!(log.network.votes(), []);
+    assert_eq!(log.network.saved.lock.as_ref().map(|it| it.ballot), Some(finalize(ballot)));
+}
+
+#[test]
+fn a_spare_that_has_voted_in_the_next_view_casts_no_finalize_vote_for_its_lock() {
+    let mut log = Log::at(4);
+    let ballot = log.propose();
+    log.certify_without_spares(ballot);
+    log.network.votes();
+    let next = log.propose();
+    assert_eq!(log.network.votes(), [next]);
+    log.prod(VoteKind::Finalize, 4);
+    assert_eq!(log.network.votes(), []);
 }
 
 #[test]
@@ -138,15 +162,16 @@ fn a_spare_needs_no_prod_once_another_view_has_needed_its_spares() {
 }
 
 #[test]
-fn a_spare_that_is_prodded_to_finalize_first_checks_the_notarization() {
+fn a_spare_that_is_prodded_to_finalize_does_so_once_and_only_on_a_true_notarization() {
     for (signers, is_true) in [(15..55, true), (15..54, false)] {
         let mut log = Log::at(4);
         let ballot = log.propose();
-        log.certify_by(ballot, signers);
-        assert_eq!(log.network.votes(), []);
-        let actions = log.prod(VoteKind::Finalize, 4);
+        let actions = log.certify_by(ballot, signers);
         let is_blamed = actions.iter().any(|it| matches!(it, Action::Misbehaved { .. }));
+        assert_eq!(log.network.votes(), []);
+        log.prod(VoteKind::Finalize, 4);
         assert_eq!(log.network.votes(), [if is_true { finalize(ballot) } else { ballot }]);
+        assert_eq!(log.network.votes(), []);
         assert_eq!(
             (is_blamed, log.network.saved.locked_view()),
             (!is_true, 3 + u64::from(is_true))
@@ -170,20 +195,10 @@ fn a_spare_goes_on_without_a_finalization_and_then_votes_in_its_next_turn() {
     for view in 4..8 {
         let ballot = log.propose();
         log.certify_without_spares(ballot);
-        log.network.now += FINALIZATION_AWAITED_FOR;
-        log.network.step();
         assert_eq!(log.network.replica.progress().notarized, view);
         log.network.votes();
     }
     assert_eq!(log.pass_view(), 2);
-}
-
-#[test]
-fn a_record_claims_the_view_after_a_rest_unless_that_begins_a_term() {
-    let mut replica = Log::at(1).network.replica;
-    assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [3, 4]);
-    replica.me = 59;
-    assert_eq!([2, 3].map(|view| replica.view_to_claim_after(view)), [4, 4]);
 }
 
 #[test]
