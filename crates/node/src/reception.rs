@@ -123,7 +123,9 @@ impl Note {
                 // One motion may await a key that has already arrived for another.
                 let awaited = ledger.awaited_operators().find(|(it, _)| it.signing_key == key);
                 // An elected one arrives only when the ledger calls it, which it reads for itself.
-                let elected = ledger.candidates().find(|(it, _)| it.signing_key == key);
+                let elected = ledger.elected(&key).map(|(validator, address)| {
+                    (Arrival { validator, motion: Digest::default(), signing_key: key }, address)
+                });
                 let (arrival, address) = awaited.or(elected).or_else(|| arrival_in(ledger, key))?;
                 let (has_arrived, is_elected) = (awaited.is_none(), elected.is_some());
                 let welcome = Self::Welcome {

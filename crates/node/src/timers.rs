@@ -59,6 +59,8 @@ pub const FORWARDED_UNTIL: Duration = secs(10);
 pub const POOL_WATCHED_EVERY: Duration = ms(25);
 /// Between a leader's repeats of one batch in a stall. Each costs every node its syncs, and four fit a term.
 pub const REPEATS_APART: Duration = ms(500);
+/// For elected newcomers that have stored the era's last batch. One calls all validators in 3.2 s.
+pub const WELCOMES_AWAITED_FOR: Duration = secs(5);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
 pub const LONGEST_FOR_LANE: Duration = secs(1);
 

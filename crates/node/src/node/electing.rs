@@ -6,6 +6,7 @@ use crate::{
     catch_up::Uploads,
     chain::State,
     reception::{Answer, Keepers, Note, Reminder, Request, Stored, stays_after},
+    timers::WELCOMES_AWAITED_FOR,
 };
 use lattice_protocol::{Digest, Signed, ValidatorId};
 use std::sync::Arc;
@@ -18,12 +19,14 @@ pub struct Electing {
     uploads: Uploads,
     keepers: Keepers,
     reminder: Reminder,
+    /// Since when only newcomers' welcomes have kept this node from its finalize vote.
+    stored_since: Option<Instant>,
 }
 
 impl Electing {
     pub fn new(salt: [u8; 32], now: Instant) -> Self {
-        let (keepers, reminder) = <_>::default();
-        Self { salt, uploads: Uploads::new(now), keepers, reminder }
+        let (keepers, reminder, stored_since) = <_>::default();
+        Self { salt, uploads: Uploads::new(now), keepers, reminder, stored_since }
     }
 }
 
@@ -34,13 +37,37 @@ impl Node {
         (state.ledger.ends_in_an_election() && self.ends_era(state)).then(|| state.clone())
     }
 
+    /// A newcomer that gets its seat without a welcome is in doubt, and the new set may need it intact. But
+    /// too few may be able to welcome it, so that is awaited only for a while.
     pub(super) fn may_finalize(&self) -> bool {
-        self.awaiting_the_elected().is_none_or(|last| self.electing.keepers.are_a_quorum(&last))
+        let Electing { keepers, stored_since, .. } = &self.electing;
+        let has_waited = stored_since.is_some_and(|it| it.elapsed() >= WELCOMES_AWAITED_FOR);
+        self.awaiting_the_elected().is_none_or(|last| {
+            keepers.are_a_welcomed_quorum(&last) || (has_waited && keepers.are_a_quorum(&last))
+        })
+    }
+
+    /// A welcome is this node's word that the key has had no seat yet. The ledger after an election's last
+    /// batch cannot tell. But if `f + 1` have not voted to finalize that batch, the seat is still to come.
+    pub(super) fn may_welcome(&self) -> bool {
+        let tip = self.chain.tip();
+        match tip.ledger.ends_in_an_election() {
+            true => {
+                self.chain.settled().digest != tip.digest
+                    && self.ends_era(tip)
+                    && self.replica.has_never_finalized(tip.digest)
+            }
+            false => self.standing().is_ready,
+        }
     }
 
     pub(super) fn tend_election(&mut self, now: Instant) -> Result<(), NodeError> {
         self.electing.uploads.prune(now);
         let awaited = self.awaiting_the_elected();
+        // No one is welcomed during a hold.
+        let is_stored = self.replica.covering_view().is_some()
+            && awaited.as_ref().is_some_and(|last| self.electing.keepers.are_a_quorum(last));
+        self.electing.stored_since = is_stored.then(|| self.electing.stored_since.unwrap_or(now));
         let is_due = |last: &Arc<State>| self.electing.reminder.take_due(last.digest, now);
         let Some(last) = awaited.filter(is_due) else { return Ok(()) };
         let voters = self.seat.committee.seats();

@@ -25,8 +25,7 @@ impl Node {
             self.leading.offers.clear();
         }
         let ledgers = ledgers(&self.chain, &self.replica);
-        // A welcome is this node's word that the key has had no seat yet, so it must be up to date.
-        if self.standing().is_ready {
+        if self.may_welcome() {
             for arrival in self.network.welcome(ledgers.tip) {
                 self.petitions.add_unasked(arrival, &self.seat.committee);
             }

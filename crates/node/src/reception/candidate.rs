@@ -26,6 +26,8 @@ pub struct Candidate<'a> {
     seed: [u8; 32],
     /// It has begun in this folder, now or before a restart.
     has_begun: bool,
+    /// The seat that validators have welcomed it to in this run.
+    welcomed_to: Option<ValidatorId>,
     study: Option<Study>,
     turn: usize,
     tokens: BTreeMap<ValidatorId, Digest>,
@@ -55,6 +57,7 @@ impl<'a> Candidate<'a> {
             disk,
             seed,
             has_begun,
+            welcomed_to: None,
             study,
             turn,
             tokens,
@@ -70,8 +73,8 @@ impl<'a> Candidate<'a> {
         Digest::of(&[b"lattice-candidate", &self.seed, &validator.to_be_bytes()])
     }
 
-    /// `ready_for` is the seat that validators have welcomed it to. Until then its key may have had one,
-    /// and the folder is left alone.
+    /// `ready_for` is the seat that validators have welcomed it to. It asks without one too, since the
+    /// era's last batch may wait for it while too few can give a welcome.
     pub fn tick(
         &mut self,
         ready_for: Option<ValidatorId>,
@@ -79,9 +82,7 @@ impl<'a> Candidate<'a> {
         now: Instant,
         socket: &mut dyn Socket,
     ) -> Result<(), NodeError> {
-        if ready_for.is_none() && !self.has_begun {
-            return Ok(());
-        }
+        self.welcomed_to = ready_for;
         let committee = courier.succession().current();
         self.turn += ASKED_AT_ONCE;
         let due = (self.turn..self.turn + ASKED_AT_ONCE).map(|it| committee.seats().at_rank(it));
@@ -116,8 +117,9 @@ impl<'a> Candidate<'a> {
             && self.reminder.take_due(last.digest, now)
         {
             study.sync()?;
-            let stored = self.secret.sign(committee.id(), Stored { key, batch: last.digest });
-            let stored = Note::Stored(stored);
+            let stored =
+                Stored { key, batch: last.digest, is_welcomed: self.welcomed_to.is_some() };
+            let stored = Note::Stored(self.secret.sign(committee.id(), stored));
             committee.seats().ids().for_each(|seat| stored.post(seat, courier, socket));
         }
         for (peer, fetch) in fetches {
@@ -170,7 +172,12 @@ impl<'a> Candidate<'a> {
         now: Instant,
     ) -> Result<(), NodeError> {
         let (known, is_news) = (courier.succession(), |it: &Study| it.is_news(&certified));
-        if !(self.study.as_ref().is_none_or(is_news) && certified.is_valid(known.current())) {
+        // Validators give tokens only to the elected. Until an honest one has, the folder is left alone.
+        let is_elected = self.has_begun
+            || self.welcomed_to.is_some()
+            || self.tokens.len() > known.current().seats().faulty();
+        let is_wanted = is_elected && self.study.as_ref().is_none_or(is_news);
+        if !(is_wanted && certified.is_valid(known.current())) {
             return Ok(());
         }
         if self.study.is_none() && self.may_begin(known.first())? {

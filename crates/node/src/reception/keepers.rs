@@ -20,13 +20,15 @@ const RELAYED_AT_ONCE: usize = 64;
 pub struct Stored {
     pub key: HexBytes<32>,
     pub batch: Digest,
+    /// Enough validators have welcomed it in this run, so it will take its seat intact.
+    pub is_welcomed: bool,
 }
 
 impl Statement for Stored {
     const NAMESPACE: &'static [u8] = b"lattice-stored";
 
     fn to_bytes(&self) -> Vec<u8> {
-        [self.key.0, self.batch.0].concat()
+        [&self.key.0[..], &self.batch.0, &[self.is_welcomed.into()]].concat()
     }
 }
 
@@ -54,10 +56,10 @@ impl Keepers {
 
     pub fn note_newcomers(&mut self, words: Vec<Signed<Stored>>, last: &State, network: &Digest) {
         for stored in words.into_iter().take(RELAYED_AT_ONCE) {
-            let Stored { key, batch } = stored.message;
+            let Stored { key, batch, is_welcomed } = stored.message;
             if batch == last.digest
                 && let Some((seat, _)) = last.ledger.elected(&key)
-                && self.word_of_newcomer(seat) != Some(batch)
+                && !self.has_word(seat, batch, is_welcomed)
             {
                 if !is_signed_by(&key, network, &stored) {
                     return;
@@ -67,8 +69,9 @@ impl Keepers {
         }
     }
 
-    fn word_of_newcomer(&self, seat: ValidatorId) -> Option<Digest> {
-        self.newcomers.get(&seat).map(|it| it.message.batch)
+    fn has_word(&self, seat: ValidatorId, batch: Digest, needs_welcome: bool) -> bool {
+        let word = self.newcomers.get(&seat).map(|it| &it.message);
+        word.is_some_and(|it| it.batch == batch && (it.is_welcomed || !needs_welcome))
     }
 
     /// The next few of the newcomers' words, and the voter to pass them to. Both go round.
@@ -85,13 +88,21 @@ impl Keepers {
         Some((voters.at_rank(usize::from(me) + self.relays), words.cloned().collect()))
     }
 
+    /// The seats of the elected that have not said so.
+    fn silent(&self, last: &State, needs_welcome: bool) -> impl Iterator<Item = ValidatorId> {
+        let given = seats_given_after(last);
+        last.ledger.seats().ids().filter(move |&seat| match given.contains(seat) {
+            true => !self.has_word(seat, last.digest, needs_welcome),
+            false => self.seated.get(&seat) != Some(&last.digest),
+        })
+    }
+
     pub fn are_a_quorum(&self, last: &State) -> bool {
-        let (elected, given) = (last.ledger.seats(), seats_given_after(last));
-        let has_stored = |&seat: &ValidatorId| match given.contains(seat) {
-            true => self.word_of_newcomer(seat) == Some(last.digest),
-            false => self.seated.get(&seat) == Some(&last.digest),
-        };
-        elected.ids().filter(has_stored).count() >= elected.quorum()
+        self.silent(last, false).count() <= last.ledger.seats().faulty()
+    }
+
+    pub fn are_a_welcomed_quorum(&self, last: &State) -> bool {
+        self.silent(last, true).count() <= last.ledger.seats().faulty()
     }
 }
 

@@ -139,7 +139,8 @@ pub fn one_of_each_message() -> Vec<Message> {
         Message::LeftOut(block(0, 1, 1)),
         Message::Stored(digest),
         Message::Relayed(vec![
-            Secret::test_newcomer(0, 0).sign(&digest, Stored { key: digest, batch: digest }),
+            Secret::test_newcomer(0, 0)
+                .sign(&digest, Stored { key: digest, batch: digest, is_welcomed: true }),
         ]),
         Message::Sheet(BriefSheet::of(&sheet(0, 1..3), 1, |block| block.slot == 1)),
         Message::Fetch(fetch(Item::Snapshot { digest })),

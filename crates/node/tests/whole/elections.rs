@@ -12,6 +12,8 @@ struct Electorate {
     cluster: Cluster,
     seeking: BTreeMap<usize, JoinHandle<FoundSeat>>,
     searches: u64,
+    /// A founder that stays down.
+    crashed: Option<usize>,
 }
 
 impl Electorate {
@@ -25,7 +27,7 @@ impl Electorate {
         }
         cluster.produce(10).await;
         assert!(cluster.height(0) > 2 * SNAPSHOT_HEIGHTS);
-        Self { cluster, seeking: BTreeMap::new(), searches: 0 }
+        Self { cluster, seeking: BTreeMap::new(), searches: 0, crashed: None }
     }
 
     /// Starts a newcomer for each of these seats, and logs their election.
@@ -111,6 +113,41 @@ impl Electorate {
         (4..8).for_each(|node| self.seek(node));
     }
 
+    /// Two newcomers are elected beside founders 2 and 3. Machine 5 has yet to start, so the election passes
+    /// with a bare quorum. `mishap` comes after their answers, and the last batch then waits.
+    async fn elect_a_bare_quorum(mishap: impl FnOnce(&mut Self)) -> Self {
+        let mut network = Self::of(4).await;
+        network.elect(0..2).await;
+        network.wipe(5);
+        network.cluster.machines[5].signing = <_>::default();
+        let has_called = |it: &Self| {
+            it.cluster.node(0).settled().ledger.election().is_some_and(|it| it.1.has_called())
+        };
+        network.until(|it| has_called(it) && it.cluster.height(0) % SNAPSHOT_HEIGHTS < 32).await;
+        network.until_all_have_answered().await;
+        mishap(&mut network);
+        network.until_it_passes().await;
+        pass(15).await;
+        assert_eq!(network.cluster.node(0).succession().current().era(), 0, "it did not wait");
+        network
+    }
+
+    fn wipe(&mut self, newcomer: usize) {
+        self.stop_seeking(newcomer);
+        self.cluster.machines[newcomer].disk = <_>::default();
+    }
+
+    fn crash(&mut self, founder: usize) {
+        self.cluster.kill(founder);
+        self.crashed = Some(founder);
+    }
+
+    fn restart_the_founders(&mut self) {
+        let up = Vec::from_iter((0..4).filter(|&node| self.crashed != Some(node)));
+        up.iter().for_each(|&node| self.cluster.kill(node));
+        up.iter().for_each(|&node| self.cluster.start(node, None));
+    }
+
     fn has_seated_one(&self) -> bool {
         self.seeking.values().any(JoinHandle::is_finished)
     }
@@ -120,7 +157,7 @@ impl Electorate {
     async fn assert_goes_on_without(mut self, gone: Range<usize>) {
         self.until(Self::has_seated_one).await;
         let served = self.cluster.served(0);
-        gone.clone().for_each(|node| self.cluster.kill(node));
+        gone.clone().filter(|&it| self.crashed != Some(it)).for_each(|it| self.cluster.kill(it));
         for _ in 0..200 {
             let found = Vec::from_iter(self.seeking.extract_if(.., |_, it| it.is_finished()));
             for (node, search) in found {
@@ -182,6 +219,45 @@ async fn an_election_outlasts_a_restart_of_every_machine_just_before_its_handove
     (0..4).for_each(|node| network.cluster.start(node, None));
     (4..8).for_each(|node| network.seek(node));
     network.assert_goes_on_without(0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn newcomers_on_empty_folders_end_the_wait_for_the_elected() {
+    for all_restart in [false, true] {
+        let mut network = Electorate::elect_a_bare_quorum(|it| it.wipe(4)).await;
+        if all_restart {
+            network.restart_the_founders();
+        }
+        (4..6).for_each(|node| network.seek(node));
+        network.assert_goes_on_without(0..2).await;
+    }
+}
+
+/// The new set then needs all three that are up, so the late one must also have been given its record.
+#[tokio::test(start_paused = true)]
+async fn a_late_newcomer_stands_in_for_a_founder_who_crashed_before_the_handover() {
+    for all_restart in [false, true] {
+        let mut network = Electorate::elect_a_bare_quorum(|it| it.crash(2)).await;
+        if all_restart {
+            network.restart_the_founders();
+            network.stop_seeking(4);
+            network.seek(4);
+        }
+        network.seek(5);
+        network.assert_goes_on_without(0..3).await;
+    }
+}
+
+/// Their records then no longer show that they have cast no finalize vote, so they welcome no one.
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_the_elected_ends_though_no_founder_can_welcome_them() {
+    let mut network = Electorate::elect_a_bare_quorum(|it| it.wipe(4)).await;
+    for _ in 0..2 {
+        network.restart_the_founders();
+        pass(45).await;
+    }
+    (4..6).for_each(|node| network.seek(node));
+    network.assert_goes_on_without(0..2).await;
 }
 
 #[tokio::test(start_paused = true)]
