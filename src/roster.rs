@@ -82,7 +82,7 @@ impl Watcher {
         let roster = self.read(committee)?;
         let producers = &committee.genesis().producers;
         let gap = Gap::between(
-            (ledger, producers),
+            (ledger, producers, committee.history()),
             roster,
             |key| holding(&succession, key),
             |it| is_unused(committee, it),

@@ -13,6 +13,9 @@ use std::{collections::HashMap, net::SocketAddr};
 #[serde(deny_unknown_fields)]
 pub struct Roster {
     pub network: Digest,
+    /// The one that its keys have been checked against. Without it, the network's first.
+    #[serde(default)]
+    pub history: Option<Digest>,
     /// In any order. Seat numbers are the network's own business.
     pub validators: Vec<Elected>,
     /// By shard, with null for a retired one. Without it, the shards are left to motions by hand.

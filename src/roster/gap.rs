@@ -6,7 +6,7 @@
 use super::file::{Elected, Payment, Roster};
 use anyhow::ensure;
 use lattice_ledger::{Ledger, with_fitting_rules};
-use lattice_protocol::{Change, Election, HexBytes, Identity, StakeChange, ValidatorId};
+use lattice_protocol::{Change, Digest, Election, HexBytes, Identity, StakeChange, ValidatorId};
 use std::collections::BTreeMap;
 
 /// What a signing key or a link key has been to the network.
@@ -57,7 +57,7 @@ fn after(holding: Holding, key: &HexBytes<32>, change: &Change) -> Holding {
 impl Gap {
     /// `present` are the producers' keys that are in force.
     pub fn between(
-        (ledger, present): (&Ledger, &[HexBytes<32>]),
+        (ledger, present, history): (&Ledger, &[HexBytes<32>], &Digest),
         roster: &Roster,
         holding_of: impl Fn(&HexBytes<32>) -> anyhow::Result<Holding>,
         is_unused: impl Fn(&Identity) -> anyhow::Result<bool>,
@@ -129,7 +129,11 @@ impl Gap {
             unfit.push(format!("the elected set is refused: {misfit}"));
             slate.clear();
         }
-        let is_needed = !slate.is_empty() || ledger.election().is_some();
+        let mut is_needed = !slate.is_empty() || ledger.election().is_some();
+        if let Some(doubt) = doubt_of_keys((ledger, history), roster, &slate) {
+            unfit.push(doubt);
+            (slate, is_needed) = (Vec::new(), false);
+        }
         Ok(Self {
             shards: shard_changes((ledger, present), roster)?,
             stakes: payments.filter_map(Result::transpose).collect::<Result<_, _>>()?,
@@ -148,6 +152,26 @@ impl Gap {
     pub fn groups(&self) -> [&[Change]; 3] {
         [self.election.as_slice(), &self.shards, &self.stakes]
     }
+}
+
+/// A continuation may have given up a rotation. The operator's new key then looks like a stranger's, who
+/// would get its seat with a new stake. An election that the log has kept is from before any such rotation.
+fn doubt_of_keys(
+    (ledger, history): (&Ledger, &Digest),
+    roster: &Roster,
+    slate: &[Change],
+) -> Option<String> {
+    let reseated = slate.iter().filter(|it| it.gives_a_seat()).filter_map(Change::unseats).count();
+    let is_approved =
+        ledger.election().is_some_and(|it| it.0.election() == Some(Election::of(slate)));
+    let is_checked = roster.history.unwrap_or(roster.network) == *history;
+    (reseated > 0 && !is_approved && !is_checked).then(|| {
+        format!(
+            "it would give {reseated} of the seats to new operators with new stakes, and was not written for \
+             this history. Where a continuation has given up a rotation, list that operator's earlier key. \
+             Then put \"history\": \"{history}\" into the file"
+        )
+    })
 }
 
 /// Anyone can copy public keys and an address, so nothing shows which entry is the operator's. To

@@ -23,7 +23,7 @@ fn elected(operator: u16) -> Elected {
 
 fn roster(operators: impl IntoIterator<Item = u16>) -> Roster {
     let validators = operators.into_iter().map(elected).collect();
-    Roster { network: Digest::default(), validators, producers: None }
+    Roster { network: Digest::default(), history: None, validators, producers: None }
 }
 
 fn keys(roster: &Roster) -> BTreeSet<[u8; 32]> {
@@ -41,6 +41,7 @@ fn signed<T>(message: T) -> Signed<T> {
 /// A real ledger, and a clerk for each seat.
 struct Network {
     ledger: Ledger,
+    history: Digest,
     height: u64,
     clerks: BTreeMap<ValidatorId, Clerk>,
     holdings: BTreeMap<[u8; 32], Holding>,
@@ -57,6 +58,7 @@ impl Network {
         let holding = |seat| (elected(seat).identity.signing_key.0, Holding::Seat(seat));
         Self {
             ledger: Ledger::new(&Rules { validators, shards: 2, ..rules }),
+            history: Digest::default(),
             height: 0,
             clerks: BTreeMap::new(),
             holdings: (0..validators).map(holding).collect(),
@@ -69,7 +71,7 @@ impl Network {
     fn gap(&self, roster: &Roster) -> anyhow::Result<Gap> {
         let holding =
             |key: &HexBytes<32>| Ok(*self.holdings.get(&key.0).unwrap_or(&Holding::Never));
-        Gap::between((&self.ledger, &self.producers), roster, holding, |_| Ok(true))
+        Gap::between((&self.ledger, &self.producers, &self.history), roster, holding, |_| Ok(true))
     }
 
     fn seated(&self) -> impl Iterator<Item = ([u8; 32], ValidatorId)> {
@@ -150,6 +152,34 @@ fn a_network_grows_shrinks_and_turns_over_by_its_roster() {
         assert_eq!(network.sets_towards(&roster, 400), [keys(&roster)]);
         assert_eq!(network.ledger.open_motions().count(), 0);
     }
+}
+
+/// Key 9 may be that of operator 1, by a rotation that was given up.
+#[test]
+fn after_a_continuation_no_seat_changes_hands_until_the_roster_names_the_history() {
+    let (mut network, mut wanted) = (Network::new(4), roster([0, 9, 2, 3]));
+    network.history = Digest::of(&[b"continued"]);
+    wanted.validators[0].stake_changes = vec![Payment { number: 0, amount: 5 }];
+    for history in [None, Some(Digest::of(&[b"an earlier one"]))] {
+        wanted.history = history;
+        network.follow(&wanted, 256);
+        assert_eq!(network.keys(), keys(&roster(0..4)));
+        assert!(network.gap(&wanted).unwrap().unfit[0].contains(&network.history.to_string()));
+    }
+    assert_eq!(network.ledger.stake_changes(0), 1);
+
+    wanted.history = Some(network.history);
+    assert_eq!(network.sets_towards(&wanted, 256), [keys(&wanted)]);
+}
+
+#[test]
+fn an_election_that_was_approved_before_a_continuation_goes_on() {
+    let (mut network, wanted) = (Network::new(4), roster([0, 9, 2, 3]));
+    while network.ledger.election().is_none() {
+        network.follow(&wanted, 1);
+    }
+    network.history = Digest::of(&[b"continued"]);
+    assert_eq!(network.sets_towards(&wanted, 256), [keys(&wanted)]);
 }
 
 #[test]
@@ -315,8 +345,13 @@ fn a_garbled_signing_key_costs_a_sitting_operator_no_seat() {
         let has_it = |&seat: &u16| elected(seat).identity.each_key().contains(&&key.0[..]);
         Ok((0..6).find(has_it).map_or(Holding::Never, Holding::Seat))
     };
-    let gap = Gap::between((&network.ledger, &network.producers), &wanted, holding, |_| Ok(true))
-        .unwrap();
+    let gap = Gap::between(
+        (&network.ledger, &network.producers, &network.history),
+        &wanted,
+        holding,
+        |_| Ok(true),
+    )
+    .unwrap();
     assert_eq!(gap.slate, [Change::VacateSeat { validator: 1 }]);
 }
 
@@ -325,8 +360,13 @@ fn a_newcomer_with_a_used_key_stays_out_of_the_slate() {
     let (network, wanted) = (Network::new(4), roster(2..6));
     let holding = |key: &HexBytes<32>| Ok(*network.holdings.get(&key.0).unwrap_or(&Holding::Never));
     let is_unused = |it: &Identity| Ok(*it != elected(4).identity);
-    let gap =
-        Gap::between((&network.ledger, &network.producers), &wanted, holding, is_unused).unwrap();
+    let gap = Gap::between(
+        (&network.ledger, &network.producers, &network.history),
+        &wanted,
+        holding,
+        is_unused,
+    )
+    .unwrap();
     let Elected { identity, address, .. } = elected(5);
     assert_eq!(gap.slate, [Change::Seat { validator: 0, identity, address }]);
     assert!(
