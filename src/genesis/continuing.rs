@@ -93,7 +93,10 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         format!("its handovers lead only to era {era}, and its node must first get the rest back")
     }));
     doubts.extend(Node::batch_lacking(&genesis, folder.clone(), &anchor)?.map(|view| {
-        format!("it knows of a batch in view {view} that it lacks, and that may have been served")
+        format!(
+            "it knows of a batch in view {view} that it lacks, and that may have been served. A \
+             follower or an elected newcomer may hold it"
+        )
     }));
     let later_verdicts = Archive::verdicts_after(folder.clone(), last);
     doubts.extend((later_verdicts > 0).then(|| {

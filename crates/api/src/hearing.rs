@@ -15,17 +15,24 @@ use axum::{
     response::Response,
     routing::{get, post},
 };
-use lattice_protocol::Committee;
+use lattice_protocol::{Committee, Header};
 use lattice_store::NO_SEAT;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::Mutex};
+use tokio::{
+    net::TcpListener,
+    sync::{Mutex, watch},
+};
 
 const LACKS_A_SEAT: &str = "the node is waiting for validators to give its key a seat";
 /// A false proof keeps its connection this long, which bounds the checks that one client can cause.
 const REST_AFTER_LIE: Duration = Duration::from_secs(1);
 
+/// An elected newcomer's last final header, and how many verdicts up to there it lacks.
+type Held = watch::Receiver<Option<(Header, u64)>>;
+
 struct Hearing {
     take_news: Box<dyn Fn(Testimony) + Send + Sync>,
+    held: Held,
     /// The committee and the view that proofs have led to.
     known: Mutex<(Arc<Committee>, u64)>,
 }
@@ -35,10 +42,11 @@ struct Hearing {
 pub async fn hear_followers_without_a_seat(
     listener: TcpListener,
     committee: Arc<Committee>,
+    held: Held,
     take_news: impl Fn(Testimony) + Send + Sync + 'static,
 ) -> Infallible {
     let (take_news, known) = (Box::new(take_news), (committee, 0).into());
-    Hearing { take_news, known }.serve(listener).await
+    Hearing { take_news, held, known }.serve(listener).await
 }
 
 impl Hearing {
@@ -61,7 +69,14 @@ impl Hearing {
 
 async fn status(State(hearing): State<Arc<Hearing>>) -> Status {
     let committee = hearing.known.lock().await.0.clone();
-    Status { warnings: vec![LACKS_A_SEAT.into()], ..Status::bare(NO_SEAT, &committee, &committee) }
+    let bare = Status::bare(NO_SEAT, &committee, &committee);
+    let bare = Status { warnings: vec![LACKS_A_SEAT.into()], ..bare };
+    match *hearing.held.borrow() {
+        Some((Header { height, time_us, verdict_count, .. }, missing_verdicts)) => {
+            Status { height, time_us, verdict_count, missing_verdicts, ..bare }
+        }
+        None => bare,
+    }
 }
 
 async fn status_unless_current(

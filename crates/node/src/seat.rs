@@ -10,7 +10,10 @@ use crate::{
     timers::{TICK, WAIT_FOR_A_SEAT_TOLD_AFTER},
 };
 use lattice_link::Socket;
-use lattice_protocol::{Committee, Digest, Finality, Identity, Secret, ValidatorId, era_of};
+use lattice_ordering::CertifiedBallot;
+use lattice_protocol::{
+    Committee, Digest, Finality, Header, Identity, Secret, ValidatorId, era_of,
+};
 use lattice_store::{
     CANDIDATE, Disk, Journaled, NO_SEAT, Owner, SigningDisk, SigningStore, StoreError,
     StoredSuccession,
@@ -81,17 +84,21 @@ pub async fn find_seat(
     socket: &mut dyn Socket,
     seed: [u8; 32],
 ) -> Result<FoundSeat, NodeError> {
-    find_seat_beside_clients(genesis, secret, disk, signing, socket, || None, seed).await
+    find_seat_beside_clients(genesis, secret, disk, signing, socket, (|| None, drop), seed).await
 }
 
 /// [`find_seat`], which also takes what clients have proved, checked as for [`crate::Handle::witness`].
+/// It tells them an elected newcomer's last final header, and how many verdicts up to there it lacks.
 pub async fn find_seat_beside_clients(
     genesis: &Arc<Committee>,
     secret: &Secret,
     disk: Arc<dyn Disk>,
     signing: Arc<dyn SigningDisk>,
     socket: &mut dyn Socket,
-    mut shown_by_clients: impl FnMut() -> Option<Testimony>,
+    (mut shown_by_clients, mut tell_clients): (
+        impl FnMut() -> Option<Testimony>,
+        impl FnMut((Header, u64)),
+    ),
     seed: [u8; 32],
 ) -> Result<FoundSeat, NodeError> {
     let succession = StoredSuccession::open_with_copy(genesis.clone(), disk.clone(), &*signing)?;
@@ -105,9 +112,11 @@ pub async fn find_seat_beside_clients(
     let key = secret.signing_key();
     let mut courier = Courier::new(None, succession, seed, Instant::now());
     // Its key may be named only by handovers that it has lost, and its peers too.
-    if courier.succession().seat_of(&key).is_none() {
-        show_stored_lock(&mut courier, disk.clone(), &signing, || vec![secret.clone()]);
-    }
+    let (own_seat, stored) = match courier.succession().seat_of(&key) {
+        Some(seat) => (seat, Vec::new()),
+        None => stored_certificates(genesis, disk.clone(), &signing),
+    };
+    courier.show_lock(&stored, own_seat, || vec![secret.clone()]);
     let mut newcomer = Newcomer::new(secret, *genesis.id(), Digest::of(&[&seed]));
     let mut next_call = Instant::now();
     let mut hint_due = Some(next_call + WAIT_FOR_A_SEAT_TOLD_AFTER);
@@ -147,10 +156,17 @@ pub async fn find_seat_beside_clients(
                  If neither, check that they can reach this node at the motion's address"
             );
         }
-        let candidate =
-            candidate.get_or_insert_with(|| Candidate::new(secret, genesis, disk.clone(), seed));
+        let candidate = match &mut candidate {
+            Some(candidate) => candidate,
+            none => none.insert(Candidate::new(secret, genesis, disk.clone(), seed)?),
+        };
         if now >= next_call {
             next_call = now + TICK;
+            if let Some(study) = candidate.study() {
+                let known = stored.iter().chain(study.certificates());
+                courier.show_lock(known, own_seat, || vec![secret.clone()]);
+                tell_clients(study.held());
+            }
             courier.call_the_silent(|_| true, true, now, socket);
             newcomer.call_next(&courier, socket);
             candidate.tick(newcomer.elected_to(), &courier, now, socket)?;
@@ -165,19 +181,17 @@ pub async fn find_seat_beside_clients(
     }
 }
 
-/// Makes a witness of a node that cannot start yet. It writes nothing.
-fn show_stored_lock(
-    courier: &mut Courier,
+/// What makes a witness of a node that cannot start yet, with the seat that it recalls. It writes nothing.
+fn stored_certificates(
+    genesis: &Committee,
     disk: Arc<dyn Disk>,
     signing: &Arc<dyn SigningDisk>,
-    keys: impl FnOnce() -> Vec<Secret>,
-) {
-    let genesis = courier.succession().first().clone();
-    let seat = recalled_seat(&genesis, &*disk, signing).unwrap_or(NO_SEAT);
-    let mut certificates = certificates_in(&genesis, disk).unwrap_or_default();
+) -> (ValidatorId, Vec<CertifiedBallot>) {
+    let seat = recalled_seat(genesis, &*disk, signing).unwrap_or(NO_SEAT);
+    let mut certificates = certificates_in(genesis, disk).unwrap_or_default();
     let (record, _) = record_in(signing.clone(), genesis.history(), seat).unwrap_or_default();
     certificates.extend(record.proofs().cloned());
-    courier.show_lock(&certificates, seat, keys);
+    (seat, certificates)
 }
 
 /// Whose these files are, which a newcomer's need not be. Their faults are reported once it has a seat.

@@ -61,6 +61,8 @@ pub const POOL_WATCHED_EVERY: Duration = ms(25);
 pub const REPEATS_APART: Duration = ms(500);
 /// For elected newcomers that have stored the era's last batch. One calls all validators in 3.2 s.
 pub const WELCOMES_AWAITED_FOR: Duration = secs(5);
+/// No vote syncs an elected newcomer's journal, and a network may have to go on from its folder.
+pub const STUDY_SYNCED_EVERY: Duration = secs(6);
 /// On a slow network a vote waits so long at most for the lane's answers. Most blocks take less.
 pub const LONGEST_FOR_LANE: Duration = secs(1);
 

@@ -54,12 +54,17 @@ fn is_bare(status: &Status) -> bool {
     !status.is_follower() && (status.height, status.node.view, status.wait) == (0, 0, None)
 }
 
+/// A follower has no seat either.
+fn is_seatless(status: &Status) -> bool {
+    status.validator == NO_SEAT
+}
+
 impl Life {
     fn of(before: Option<&Status>, now: &Status) -> Self {
         let lasts_after = if now.wait.is_some() { WAIT_LASTS_AFTER } else { STALL_LASTS_AFTER };
-        // A follower makes no heights, so it is for the validators to show that none will come.
+        // It makes no heights, so it is for the validators to show that none will come.
         let has_lasted =
-            now.is_follower() || Duration::from_micros(now.node.final_age_us) >= lasts_after;
+            is_seatless(now) || Duration::from_micros(now.node.final_age_us) >= lasts_after;
         let state = |it: &Status| (it.height, it.era, it.wait);
         match before {
             _ if matches!(now.wait, Some(Wait::Hold { .. })) => Self::Holding,
@@ -113,14 +118,14 @@ impl Survey {
 
     fn validators(&self) -> impl Iterator<Item = (&str, &Status)> {
         let answers = self.0.iter().filter_map(|it| Some((it.node.as_str(), it.status.as_ref()?)));
-        answers.filter(|(_, status)| !status.is_follower() && !is_bare(status))
+        answers.filter(|(_, status)| !is_seatless(status) && !is_bare(status))
     }
 
     /// Whether the network goes on by itself, or a validator has a folder past this final height, or may.
     pub fn shows_a_better_way(&self, height: u64) -> bool {
         let mut statuses = self.0.iter().flat_map(|it| &it.status);
         self.0.iter().any(|it| matches!(it.life, Life::Growing | Life::Holding))
-            || statuses.any(|it| is_bare(it) && it.validator != NO_SEAT)
+            || statuses.any(|it| is_bare(it) && !is_seatless(it))
             || self.validators().any(|(_, status)| status.height > height)
     }
 
@@ -142,11 +147,14 @@ impl Survey {
                 ),
                 Life::Unopened => format!(
                     "{node} waits for a seat or a release, and does not show what its folder holds. Leave it \
-                     out of --ask if it has never had a seat, or else start it on the release that it last ran"
+                     out of --ask if that has no history, or else start it on the release that it last ran"
                 ),
                 _ if status.wait == Some(Wait::Genesis) => {
                     format!("{node} knows that the network has gone on under a later genesis file")
                 }
+                _ if status.height > height && is_seatless(status) && !status.is_follower() => format!(
+                    "{holding}. It is a newcomer: stop it, and start a validator on a copy of its data folder"
+                ),
                 _ if status.height > height => holding.to_string(),
                 _ if reached > era => format!("{node} has reached era {reached}"),
                 Life::Unsettled => format!("{node} is still learning from its peers"),
@@ -207,7 +215,7 @@ impl Survey {
         })
     }
 
-    /// Validators that say they have all verdicts up to `height`. None can fetch from a follower.
+    /// Validators that say they have all verdicts up to `height`. None can fetch from a node without a seat.
     pub fn suppliers(&self, height: u64) -> impl Iterator<Item = ValidatorId> {
         let is_whole = move |it: &&Status| it.height >= height && it.holds_all_verdicts();
         self.validators().map(|(_, status)| status).filter(is_whole).map(|it| it.validator)
@@ -294,6 +302,17 @@ mod tests {
             );
             assert_eq!(nodes.shows_a_better_way(5), validator != NO_SEAT);
         }
+    }
+
+    #[test]
+    fn a_newcomer_that_holds_more_is_a_doubt_and_no_supplier() {
+        let newcomer = Status { validator: NO_SEAT, height: 9, ..<_>::default() };
+        let life = Life::of(Some(&newcomer), &newcomer);
+        let mut nodes = survey([status(5, ALONE, 20), newcomer.clone()]);
+        nodes.0[1] = Holding { life, ..Holding::new("node".into(), Some(newcomer)) };
+        assert!(nodes.doubts(5, 0).any(|it| it.contains("on a copy of its data folder")));
+        assert_eq!(nodes.doubts(9, 0).chain(nodes.doubt_of_folder(Some(0))).next(), None);
+        assert_eq!(Vec::from_iter(nodes.suppliers(5)), [0]);
     }
 
     #[test]

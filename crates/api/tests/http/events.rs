@@ -94,7 +94,8 @@ async fn a_node_that_waits_for_its_seat_keeps_a_browser_trying_too() {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(lattice_api::hear_followers_without_a_seat(listener, committee, drop));
+    let (_, held) = tokio::sync::watch::channel(None);
+    tokio::spawn(lattice_api::hear_followers_without_a_seat(listener, committee, held, drop));
     let events = http.get(format!("{url}/v1/events")).header("Accept", "text/event-stream");
     let preflight = http.request(reqwest::Method::OPTIONS, format!("{url}/v1/blocks"));
     for (request, status, is_open) in [

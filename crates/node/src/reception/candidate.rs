@@ -24,8 +24,6 @@ pub struct Candidate<'a> {
     secret: &'a Secret,
     disk: Arc<dyn Disk>,
     seed: [u8; 32],
-    /// It has begun in this folder, now or before a restart.
-    has_begun: bool,
     /// The seat that validators have welcomed it to in this run.
     welcomed_to: Option<ValidatorId>,
     study: Option<Study>,
@@ -43,21 +41,20 @@ impl<'a> Candidate<'a> {
     /// `seed` is secret, and new with each run.
     pub fn new(
         secret: &'a Secret,
-        genesis: &Committee,
+        genesis: &Arc<Committee>,
         disk: Arc<dyn Disk>,
         seed: [u8; 32],
-    ) -> Self {
+    ) -> Result<Self, NodeError> {
         let journal = Journaled::read(&*disk, genesis.id());
         let has_begun = journal.is_ok_and(|it| it.is_some_and(|it| it.validator == CANDIDATE));
-        let (study, tokens, requests, asked, reminder, has_warned) = <_>::default();
+        let (welcomed_to, study, tokens, requests, asked, reminder, has_warned) = <_>::default();
         // Newcomers should not all begin with the same validators.
         let turn = u16::from_be_bytes([seed[0], seed[1]]).into();
-        Self {
+        let mut candidate = Self {
             secret,
             disk,
             seed,
-            has_begun,
-            welcomed_to: None,
+            welcomed_to,
             study,
             turn,
             tokens,
@@ -65,7 +62,16 @@ impl<'a> Candidate<'a> {
             asked,
             reminder,
             has_warned,
+        };
+        // Validators that have gone back to before its election will not answer, and it must show what it holds.
+        if has_begun {
+            candidate.begin(genesis, Instant::now())?;
         }
+        Ok(candidate)
+    }
+
+    pub fn study(&self) -> Option<&Study> {
+        self.study.as_ref()
     }
 
     /// Keeps strangers from sending an answer, and one validator from sending another's.
@@ -173,20 +179,26 @@ impl<'a> Candidate<'a> {
     ) -> Result<(), NodeError> {
         let (known, is_news) = (courier.succession(), |it: &Study| it.is_news(&certified));
         // Validators give tokens only to the elected. Until an honest one has, the folder is left alone.
-        let is_elected = self.has_begun
+        let is_elected = self.study.is_some()
             || self.welcomed_to.is_some()
             || self.tokens.len() > known.current().seats().faulty();
         let is_wanted = is_elected && self.study.as_ref().is_none_or(is_news);
         if !(is_wanted && certified.is_valid(known.current())) {
             return Ok(());
         }
-        if self.study.is_none() && self.may_begin(known.first())? {
-            tracing::info!("this key is elected: fetching the history");
-            let seed = Digest::of(&[b"lattice-study", &self.seed]).0;
-            self.study = Some(Study::open(known.first(), self.disk.clone(), seed, now)?);
-            self.has_begun = true;
+        if self.study.is_none() {
+            self.begin(known.first(), now)?;
         }
         self.study.iter_mut().for_each(|study| study.note(certified.clone()));
+        Ok(())
+    }
+
+    fn begin(&mut self, genesis: &Arc<Committee>, now: Instant) -> Result<(), NodeError> {
+        if self.may_begin(genesis)? {
+            tracing::info!("this key is elected: fetching the history");
+            let seed = Digest::of(&[b"lattice-study", &self.seed]).0;
+            self.study = Some(Study::open(genesis, self.disk.clone(), seed, now)?);
+        }
         Ok(())
     }
 

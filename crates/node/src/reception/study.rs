@@ -10,10 +10,11 @@ use crate::{
     histories,
     peer::Peer,
     record::Record,
+    timers::STUDY_SYNCED_EVERY,
 };
 use bytes::Bytes;
 use lattice_ordering::CertifiedBallot;
-use lattice_protocol::{Committee, VoteKind};
+use lattice_protocol::{Committee, Header, VoteKind};
 use lattice_store::{Archive, CANDIDATE, Disk, Journal, Store};
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ pub struct Study {
     journal: Journal,
     /// The height of the snapshot that the journal starts with.
     journal_height: u64,
+    sync_due: Instant,
     archive: Archive,
     catch_up: CatchUp,
     /// The newest of each that it knows.
@@ -55,6 +57,7 @@ impl Study {
         let mut study = Self {
             genesis: genesis.clone(),
             journal_height: chain.snapshot_height(),
+            sync_due: now + STUDY_SYNCED_EVERY,
             chain,
             journal,
             archive,
@@ -98,6 +101,16 @@ impl Study {
     /// The ledger as far as it has come.
     pub fn reached(&self) -> &State {
         self.chain.tip()
+    }
+
+    /// The newest that it knows. It may be the only witness of their batches.
+    pub fn certificates(&self) -> impl Iterator<Item = &CertifiedBallot> {
+        self.finalization.iter().chain(&self.notarization)
+    }
+
+    /// Its last final height, and how many of the verdicts up to there it has yet to fetch.
+    pub fn held(&self) -> (Header, u64) {
+        (self.chain.settled().header, self.archive.missing())
     }
 
     /// Whether it holds every verdict up to there.
@@ -150,6 +163,10 @@ impl Study {
         }
         if self.chain.snapshot_height() != self.journal_height {
             self.restart_journal()?;
+        }
+        if now >= self.sync_due {
+            self.sync()?;
+            self.sync_due = Instant::now() + STUDY_SYNCED_EVERY;
         }
         Ok(())
     }

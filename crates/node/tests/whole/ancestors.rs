@@ -210,8 +210,16 @@ async fn a_node_without_a_seat_passes_a_client_s_proof_on() {
         let mut proof = Some(Testimony { continued, ..<_>::default() });
         let (disk, signing) = (Arc::new(MemoryDisk::new()), Arc::<MemorySigningDisk>::default());
         let (secret, shown) = (Secret::test_newcomer(0, 0), || proof.take());
-        find_seat_beside_clients(&genesis, &secret, disk, signing, &mut socket, shown, [0; 32])
-            .await
+        find_seat_beside_clients(
+            &genesis,
+            &secret,
+            disk,
+            signing,
+            &mut socket,
+            (shown, drop),
+            [0; 32],
+        )
+        .await
     });
     assert!(!do_they_go_on_with(&mut cluster, first, snapshots).await);
 }

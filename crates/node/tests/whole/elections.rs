@@ -1,7 +1,7 @@
 //! Those who lose an election can switch off at its handover.
 
 use crate::cluster::{Cluster, Machine, first_address, handovers, pass};
-use lattice_node::{FoundSeat, Handle, find_seat};
+use lattice_node::{FoundSeat, Handle, Node, anchor_in, find_seat};
 use lattice_protocol::*;
 use lattice_store::{DataFile, Disk};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -258,6 +258,41 @@ async fn the_wait_for_the_elected_ends_though_no_founder_can_welcome_them() {
     }
     (4..6).for_each(|node| network.seek(node));
     network.assert_goes_on_without(0..2).await;
+}
+
+/// The election waits for two absent newcomers. The founders go back to snapshots from before it.
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_is_a_witness_and_a_founder_can_go_on_from_its_folder() {
+    let mut network = Electorate::of(4).await;
+    let copy = |it: &Machine| (Arc::new(it.disk.copy()), Arc::new(it.signing.copy()));
+    let snapshots = Vec::from_iter(network.cluster.machines.iter().map(copy));
+    network.elect(0..3).await;
+    (5..7).for_each(|node| network.stop_seeking(node));
+    network.cluster.produce(3).await;
+    pass(20).await;
+    let Electorate { cluster, .. } = &mut network;
+    let served = cluster.served(0);
+    (0..4).for_each(|node| cluster.kill(node));
+    for (node, snapshot) in snapshots.into_iter().enumerate() {
+        (cluster.machines[node].disk, cluster.machines[node].signing) = snapshot;
+        cluster.start(node, None);
+    }
+    pass(60).await;
+    assert!(!cluster.node(0).is_ready(), "they have gone on without its verdicts");
+    let kept_and_lacking = |cluster: &Cluster| {
+        let (genesis, folder) = (&cluster.committee, cluster.machines[0].disk.clone());
+        let anchor = anchor_in(genesis, folder.clone(), [0; 32]).unwrap().unwrap();
+        let lacking = Node::batch_lacking(genesis, folder, &anchor).unwrap();
+        (anchor.header.verdict_count == served.len() as u64, lacking.is_some())
+    };
+    assert_eq!(kept_and_lacking(cluster), (false, true), "a continuation would not be warned");
+
+    cluster.kill(0);
+    cluster.machines[0].disk = Arc::new(cluster.machines[4].disk.copy());
+    cluster.start(0, None);
+    pass(20).await;
+    assert!(kept_and_lacking(cluster).0);
+    assert_eq!(cluster.served(0), served);
 }
 
 #[tokio::test(start_paused = true)]

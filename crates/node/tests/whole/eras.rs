@@ -853,7 +853,7 @@ async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof()
         machine.disk.clone(),
         machine.signing.clone(),
         &mut cluster.plug_in(3),
-        || proof.take(),
+        (|| proof.take(), drop),
         [0; 32],
     )
     .await;
