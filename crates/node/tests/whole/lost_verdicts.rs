@@ -245,3 +245,26 @@ async fn but_not_on_the_word_of_fewer_than_a_quorum() {
     assert!(cluster.node(1).is_ready() && !cluster.node(0).is_ready());
     assert_eq!(cluster.node(0).archive().len(), newer.start);
 }
+
+/// They join by their records, and keep ending views in which no one can vote.
+#[tokio::test(start_paused = true)]
+async fn the_folders_of_nodes_that_wait_for_history_hold_all_the_heights_that_they_show() {
+    let mut cluster = Cluster::started(1);
+    let mut backups = Vec::new();
+    for node in 0..4 {
+        pass(3).await;
+        backups.push(cluster.machines[node].disk.copy());
+    }
+    pass(10).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    for (node, backup) in backups.into_iter().enumerate() {
+        cluster.machines[node].disk = backup.into();
+        cluster.start(node, None);
+    }
+    pass(60).await;
+    let in_folder = |node: usize| {
+        let anchor = anchor_in(&cluster.committee, cluster.machines[node].disk.clone(), [0; 32]);
+        anchor.unwrap().unwrap().header.height
+    };
+    assert_eq!([0, 1, 2, 3].map(in_folder), [cluster.height(3); 4]);
+}
