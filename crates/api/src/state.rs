@@ -309,11 +309,6 @@ impl Shared {
         *lock(&self.turned_away) = Some(Instant::now());
     }
 
-    fn missing_files(&self, history: &History) -> u64 {
-        let uncounted = || (self.node.is_ready() && history.ledger().may_keep_bytes()).into();
-        self.node.archive().blocks().owed().unwrap_or_else(uncounted)
-    }
-
     pub fn health(&self) -> HealthReport {
         self.status().into()
     }
@@ -323,10 +318,12 @@ impl Shared {
         let (history, committee) = (History::of(&self.node), self.node.committee());
         let (header, open) = (history.header(), history.ledger().open_blocks());
         let outage_us = lock(&self.pauses).behind_backlog(header.time_us);
+        // In this order, or a node that has just become ready could seem to owe nothing.
+        let (ready, arrears) = (self.node.is_ready(), self.node.arrears());
         let status = Status {
             rules: history.ledger().rules().clone(),
             pending_motions: MotionEntry::count(history.ledger()),
-            ready: self.node.is_ready(),
+            ready,
             wait: self.node.wait(),
             departure: self.node.departure(),
             roster: self.node.roster(),
@@ -347,7 +344,10 @@ impl Shared {
             final_age_ms: lock(&self.last_final).map(|at| at.elapsed().as_millis() as u64),
             verdict_count: header.verdict_count,
             missing_verdicts: self.node.archive().missing(),
-            missing_files: self.missing_files(&history),
+            missing_files: arrears.files,
+            lost_files: arrears.lost_files,
+            refilling: arrears.is_refilling,
+            file_fault: arrears.fault,
             open_blocks: open.clone().count(),
             blocks_awaiting_data: open.clone().filter(|block| block.waits_for_data()).count(),
             open_disputes: open.filter(|block| block.dispute().is_some()).count(),

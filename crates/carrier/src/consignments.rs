@@ -11,8 +11,10 @@ use tokio::time::Instant;
 /// After so many it is spread unasked, since liars may have kept them from being taken.
 const OFFERS_TRUSTED: usize = 15;
 
+#[derive(Default)]
 struct Consignment {
-    taken: Instant,
+    /// Its producer has just been here.
+    taken: Option<Instant>,
     /// When it was last offered or spread.
     sent: Option<Instant>,
     /// Since its block was logged.
@@ -39,8 +41,12 @@ pub enum Step {
 
 impl Consignments {
     pub fn take(&mut self, key: Key, now: Instant) {
-        let new = Consignment { taken: now, sent: None, offers: 0 };
-        self.0.entry(key).or_insert(new).taken = now;
+        self.0.entry(key).or_default().taken = Some(now);
+    }
+
+    /// For a file that was in the folder when its block was logged, however long ago it came.
+    pub fn resume(&mut self, key: Key) {
+        self.0.entry(key).or_default();
     }
 
     pub fn is_offered(&self, key: &Key) -> bool {
@@ -55,7 +61,6 @@ impl Consignments {
     pub fn review(
         &mut self,
         standing: impl Fn(&Key) -> Standing,
-        is_loose: impl Fn(&Key) -> bool,
         gap: impl Fn(&Key) -> Duration,
         now: Instant,
     ) -> Vec<(Key, Step)> {
@@ -64,7 +69,7 @@ impl Consignments {
             Standing::Unlogged => {
                 it.offers = 0;
                 // The folder's copy is written a moment after they are taken.
-                now < it.taken + SPREADS_APART || is_loose(key)
+                it.taken.is_some_and(|at| now < at + SPREADS_APART)
             }
             Standing::Held => false,
             Standing::Awaited => {

@@ -1,8 +1,9 @@
 //! One validator's decisions: what it keeps in memory, asks for and serves.
 
 use crate::{
-    Figures, Folder, Key, Log, Message, Part, Purpose, Reason,
+    FIRST_GUEST, Figures, Folder, Key, Log, Message, Miss, Part, Purpose, Reason,
     consignments::{Consignments, Standing, Step},
+    guests::GuestsPace,
     outbox::{Class, Job, Outbox, Party},
     parked::Parked,
     parts::cut,
@@ -10,7 +11,7 @@ use crate::{
     search::{Asking, Evidence, Search},
     stock::{Payer, Stock},
     timers::{
-        DAMAGE_BELIEVED_FOR, IDLE_COPY_KEPT_FOR, IDLE_PARTS_KEPT_FOR, OFFERS_APART,
+        IDLE_COPY_KEPT_FOR, IDLE_PARTS_KEPT_FOR, OFFERS_APART, OWED_PARTS_KEPT_FOR, READS_APART,
         REQUEST_KEPT_FOR, SPREADS_APART, SWEPT_EVERY,
     },
 };
@@ -25,6 +26,8 @@ use tokio::time::Instant;
 
 /// For peers, and half as many for closed blocks.
 const MOST_READS: usize = 8;
+/// No further read begins for a peer while so much is being read. Lanes and clients have caps of their own.
+const MOST_READ_BYTES: usize = 32 << 20;
 /// Up to so many parts go to all their keepers directly. One keeper that passed nothing on could
 /// otherwise hide who has the whole.
 const SPREAD_DIRECTLY: u32 = 4;
@@ -32,8 +35,10 @@ const SPREAD_DIRECTLY: u32 = 4;
 pub enum Errand {
     /// Read it from the folder, and call [`Depot::on_read`].
     Read(Key),
-    /// It was wanted. With it comes whether the folder has a copy that is not known to be damaged.
+    /// It was wanted. With it comes whether the folder has a copy.
     Deliver(Key, Bytes, bool),
+    /// It was wanted only for the folder.
+    GiveUp(Key, Miss),
 }
 
 pub struct Depot {
@@ -44,7 +49,8 @@ pub struct Depot {
     open: BTreeSet<Key>,
     stock: Stock,
     reading: BTreeSet<Key>,
-    damaged: BTreeMap<Key, Instant>,
+    /// When a read of each has failed. Only the folder knows whether that was for damage.
+    unread: BTreeMap<Key, Instant>,
 
     wanted: BTreeMap<Key, Purpose>,
     searches: BTreeMap<Key, Search>,
@@ -59,6 +65,7 @@ pub struct Depot {
     invited: BTreeMap<Key, Instant>,
     parked: Parked,
     outbox: Outbox,
+    guests: GuestsPace,
 
     next_sweep: Instant,
     errands: Vec<Errand>,
@@ -67,10 +74,8 @@ pub struct Depot {
 
 impl Depot {
     pub fn new(me: ValidatorId, lines: Lines, folder: Arc<dyn Folder>, now: Instant) -> Self {
-        let (log, open, stock, reading, damaged, wanted, searches, turns) = <_>::default();
-        let (spreading, invited, parked, outbox, errands, figures) = <_>::default();
-        let mut consignments = Consignments::default();
-        folder.loose().into_iter().for_each(|key| consignments.take(key, now));
+        let (log, open, stock, reading, unread, wanted, searches, turns) = <_>::default();
+        let (consignments, spreading, invited, parked, outbox, errands, figures) = <_>::default();
         Self {
             folder,
             log,
@@ -78,7 +83,7 @@ impl Depot {
             open,
             stock,
             reading,
-            damaged,
+            unread,
             wanted,
             searches,
             asking: Asking::new(Peers::new(me, lines)),
@@ -88,6 +93,7 @@ impl Depot {
             invited,
             parked,
             outbox,
+            guests: GuestsPace::default(),
             next_sweep: now,
             errands,
             figures,
@@ -96,6 +102,11 @@ impl Depot {
 
     pub fn figures(&self) -> Figures {
         Figures { bytes_in_memory: self.stock.room() as u64, ..self.figures }
+    }
+
+    /// Of parts for guests, in bytes a second.
+    pub fn guests_rate(&self) -> f64 {
+        self.guests.rate
     }
 
     pub fn take_errands(&mut self) -> Vec<Errand> {
@@ -112,7 +123,11 @@ impl Depot {
     }
 
     pub fn set_log(&mut self, log: Option<Arc<dyn Log>>, now: Instant) {
-        self.open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
+        let open = log.as_ref().map(|log| log.keys()).unwrap_or_default();
+        // No lane has fetched them yet, so only a producer can have left these here.
+        let left = open.difference(&self.open).filter(|key| self.folder.is_loose(key));
+        left.for_each(|&key| self.consignments.resume(key));
+        self.open = open;
         (self.log, self.logs_shown) = (log, self.logs_shown + 1);
         self.offer_for_open_blocks(now);
     }
@@ -123,8 +138,9 @@ impl Depot {
             self.sweep(now);
         }
         let Self { searches, asking, turns, log, logs_shown, .. } = self;
+        let mut missed = Vec::new();
         let order = |(key, it): (&Key, &Search)| {
-            (it.purpose == Some(Purpose::Client), turns.get(&key.shard).copied(), it.began, *key)
+            (it.gate(), turns.get(&key.shard).copied(), it.began, *key)
         };
         let has_room = !asking.peers.is_line_full();
         let is_due = |(_, it): &(_, &Search)| now >= it.due || (it.is_held_back && has_room);
@@ -139,10 +155,15 @@ impl Depot {
             if search.step(asking, now) {
                 turns.insert(key.shard, now);
             }
+            missed.extend(search.miss(&asking.peers, now).map(|miss| (key, miss)));
+        }
+        for (key, miss) in missed {
+            self.want(key, None, now);
+            self.errands.push(Errand::GiveUp(key, miss));
         }
         let is_idle = self.stock.room() == 0
             && self.parked.is_empty()
-            && self.damaged.is_empty()
+            && self.unread.is_empty()
             && self.invited.is_empty();
         let sweep = (!is_idle).then_some(self.next_sweep);
         // A search may have given up a request after those that it had held back had their turn.
@@ -156,7 +177,8 @@ impl Depot {
         self.invited.retain(|_, at| now < *at + REQUEST_KEPT_FOR);
         self.parked.expire(now);
         self.outbox.expire(now);
-        self.damaged.retain(|_, at| now < *at + DAMAGE_BELIEVED_FOR);
+        let rested = Vec::from_iter(self.unread.extract_if(.., |_, at| now >= *at + READS_APART));
+        rested.into_iter().for_each(|(key, _)| self.pursue(key, now));
         let is_over = |key: &Key, it: &mut Search| {
             it.purpose.is_none()
                 && (now >= it.requested + REQUEST_KEPT_FOR || !self.open.contains(key))
@@ -164,17 +186,19 @@ impl Depot {
         self.searches.extract_if(.., is_over).for_each(|(_, search)| search.end(&mut self.asking));
         self.stock.retain(|key, item| {
             let is_spread = item.spread.is_some_and(|at| now < at + SPREADS_APART);
-            let has_copy = self.folder.has(key) && !self.damaged.contains_key(key);
-            match item.whole.is_some() && has_copy {
+            match item.whole.is_some() && self.folder.has(key) {
                 true => is_spread || now < item.used + IDLE_COPY_KEPT_FOR,
                 false if self.open.contains(key) || self.searches.contains_key(key) => true,
+                false if item.is_owed && item.whole.is_none() => {
+                    now < item.used + OWED_PARTS_KEPT_FOR
+                }
                 false => now < item.used + IDLE_PARTS_KEPT_FOR,
             }
         });
     }
 
     fn has_copy(&self, key: &Key) -> bool {
-        self.folder.has(key) && !self.damaged.contains_key(key)
+        self.folder.has(key) && !self.unread.contains_key(key)
     }
 
     fn keepers(&self, key: &Key, index: u32) -> Vec<ValidatorId> {
@@ -213,11 +237,20 @@ impl Depot {
                 parts.for_each(|index| search.on_lack(index, from, &mut self.asking, now));
             }
             Some(Message::Enough(key)) => self.withdraw(from, key, 0..=u32::MAX),
-            Some(Message::Got(key, index)) => self.withdraw(from, key, index..=index),
-            Some(Message::Seek(key)) if self.stock.whole(&key).is_some() || self.has_copy(&key) => {
+            Some(Message::Got(key, index)) => {
+                self.guests.note_arrived((from, key, index));
+                self.withdraw(from, key, index..=index);
+            }
+            Some(Message::Seek(key) | Message::Inquire(key))
+                if self.stock.whole(&key).is_some() || self.folder.has(&key) =>
+            {
                 self.say(from, Message::Have(key));
             }
             Some(Message::Seek(_)) => {}
+            Some(Message::Inquire(key)) => self.say(from, Message::HaveNot(key)),
+            Some(Message::HaveNot(key)) => {
+                self.searches.get_mut(&key).into_iter().for_each(|it| it.note_denial(from, now));
+            }
             Some(Message::Offer(key)) => self.on_offer(from, key, now),
             Some(Message::Spread(key)) => {
                 if self.consignments.is_offered(&key) && self.keepers(&key, 0).contains(&from) {
@@ -285,14 +318,14 @@ impl Depot {
         self.errands.extend(self.reading.insert(key).then_some(Errand::Read(key)));
     }
 
+    fn bytes_being_read(&self) -> usize {
+        self.reading.iter().map(Key::length).sum()
+    }
+
     pub fn on_read(&mut self, key: Key, bytes: Option<Bytes>, now: Instant) {
         self.reading.remove(&key);
         if !bytes.is_some_and(|bytes| self.add_whole(key, bytes, Payer::Clients, now)) {
-            if self.folder.has(&key) {
-                let (shard, root) = (key.shard, key.content.root);
-                tracing::warn!(shard, %root, "a copy of a block's data is damaged");
-            }
-            self.damaged.insert(key, now);
+            self.unread.insert(key, now);
             self.pursue(key, now);
         }
         if self.spreading.remove(&key) {
@@ -301,7 +334,7 @@ impl Depot {
     }
 
     pub fn on_written(&mut self, key: &Key) {
-        self.damaged.remove(key);
+        self.unread.remove(key);
     }
 
     /// Returns whether the bytes are the key's.
@@ -324,6 +357,9 @@ impl Depot {
     ) {
         let (index, length) = (part.index, part.bytes.len() as u64);
         self.figures.bytes_received += length;
+        if from >= FIRST_GUEST {
+            self.say(from, Message::Got(key, index));
+        }
         let is_sought = self.searches.get(&key).is_some_and(|search| search.lacks(index));
         let is_to_keep = reason != Reason::Asked && self.is_keeper(&key, index);
         if self.stock.part(&key, index).is_some() || !(is_sought || is_to_keep) {
@@ -333,6 +369,7 @@ impl Depot {
         if !part.belongs_to(&key) {
             return self.ban(from, "sent data that does not match its root", now);
         }
+        let is_owed = self.wanted.get(&key) == Some(&Purpose::Restock);
         if let Some(search) = self.searches.get_mut(&key).filter(|_| is_sought) {
             self.asking.peers.note_served(from, now);
             search.on_part(index, from, &mut self.asking, now);
@@ -344,6 +381,7 @@ impl Depot {
         let payer = if is_sought { Payer::Clients } else { Payer::Peer(from) };
         let item = self.stock.add(key, (vec![part], None), payer, now);
         item.holder = item.holder.or(holder);
+        item.is_owed |= is_owed;
         if reason == Reason::ToPassOn && is_to_keep {
             let others = self.keepers(&key, index).into_iter().filter(|&peer| peer != from);
             others
@@ -362,11 +400,13 @@ impl Depot {
             self.end_search(&key);
             self.pursue(key, now);
         }
-        let dropped = self.stock.make_room(|key, item| {
-            let is_needed = self.open.contains(key) || self.wanted.get(key) == Some(&Purpose::Run);
-            let payer = if is_needed { Payer::Shard(key.shard) } else { item.payer };
-            (payer, self.wanted.contains_key(key))
-        });
+        let dropped =
+            self.stock.make_room(self.bytes_being_read().min(MOST_READ_BYTES), |key, item| {
+                let is_needed =
+                    self.open.contains(key) || self.wanted.get(key) == Some(&Purpose::Run);
+                let payer = if is_needed { Payer::Shard(key.shard) } else { item.payer };
+                (payer, self.wanted.contains_key(key))
+            });
         dropped.into_iter().for_each(|key| self.pursue(key, now));
     }
 }
@@ -374,8 +414,9 @@ impl Depot {
 /// Giving bytes.
 impl Depot {
     /// A producer has brought these.
-    pub fn consign(&mut self, key: Key, bytes: Bytes, now: Instant) {
-        if self.add_whole(key, bytes, Payer::Shard(key.shard), now) {
+    pub fn consign(&mut self, key: Key, bytes: &[u8], now: Instant) {
+        let own = self.stock.whole(&key).cloned().unwrap_or_else(|| Bytes::copy_from_slice(bytes));
+        if self.add_whole(key, own, Payer::Shard(key.shard), now) {
             self.consignments.take(key, now);
             // Each try of a block that waits there would otherwise take more of them.
             let may_wait = self.log.as_ref().is_some_and(|log| log.is_short_of_lines(key.shard));
@@ -394,9 +435,7 @@ impl Depot {
             Some(_) => Standing::Held,
         };
         let gap = |key: &Key| OFFERS_APART + self.asking.peers.lines.time_to_spread(key);
-        for (key, step) in
-            self.consignments.review(standing, |it| self.folder.is_loose(it), gap, now)
-        {
+        for (key, step) in self.consignments.review(standing, gap, now) {
             let mut keepers = self.keepers(&key, 0);
             keepers.retain(|&peer| self.asking.peers.is_usable(peer, now));
             match step {
@@ -419,7 +458,7 @@ impl Depot {
     fn spread_from_anywhere(&mut self, key: Key, now: Instant) {
         if self.stock.whole(&key).is_some() {
             self.spread(key, now);
-        } else if self.has_copy(&key) {
+        } else if self.has_copy(&key) && self.bytes_being_read() < MOST_READ_BYTES {
             self.spreading.insert(key);
             self.read(key);
         }
@@ -497,6 +536,7 @@ impl Depot {
     fn may_read_for(&mut self, peer: ValidatorId, key: &Key, now: Instant) -> bool {
         self.reading.contains(key)
             || match self.open.contains(key) {
+                _ if self.bytes_being_read() >= MOST_READ_BYTES => false,
                 true => self.reading.len() < MOST_READS,
                 false if self.reading.len() >= MOST_READS / 2 => false,
                 false => self.asking.peers.admits_read(peer, key.length(), now),
@@ -529,9 +569,13 @@ impl Depot {
     pub fn next_part(&mut self, now: Instant) -> Option<(ValidatorId, Message)> {
         loop {
             let peers = &mut self.asking.peers;
-            let may_go = |it: &Job| peers.admits_sending(it.to, it.key.length_of(it.index), now);
+            let may_go = |it: &Job| {
+                self.guests.has_room(it.to, now)
+                    && peers.admits_sending(it.to, it.key.length_of(it.index), now)
+            };
             let Job { to, key, index, reason, .. } = self.outbox.pop(may_go)?;
             if let Some(part) = self.stock.part(&key, index).cloned() {
+                self.guests.note_sent((to, key, index), now);
                 self.figures.bytes_sent += part.bytes.len() as u64;
                 return Some((to, Message::Part { key, part, reason, holder: self.holder(&key) }));
             }

@@ -3,18 +3,19 @@
 use crate::{
     Key,
     peers::Lines,
-    timers::{GUESTS_ROUND, LINES_SHOWN_EVERY},
+    timers::{GUESTS_ROUND, HELD_BACK_FOR, LINES_SHOWN_EVERY},
 };
-use lattice_link::{Arrival, Bulk, Link, Slip, Slips, Socket};
+use lattice_link::{Arrival, Bulk, Limit, Limiter, Link, PAYLOAD_BYTES, Slip, Slips, Socket};
 use lattice_protocol::{Committee, ValidatorId};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll},
 };
 use tokio::{
     sync::{mpsc, watch},
-    time::Instant,
+    time::{Instant, Sleep, sleep_until},
 };
 
 /// Numbers from here on are for *guests*, whom the node reaches outside the link. So a leaver serves
@@ -35,6 +36,42 @@ pub trait Log: Send + Sync {
 
 pub(crate) type Letter = (ValidatorId, Bulk);
 
+/// So many slips leave together. A whole part would overflow the queue of a thin line.
+const SLIPS_AT_ONCE: f64 = 8.0;
+/// Faster than the depot hands parts out, since spares come with them.
+const SLIPS_HASTE: f64 = 1.2;
+
+/// The slips of parts for guests.
+pub(crate) struct Outgoing {
+    slips: VecDeque<(ValidatorId, Slip)>,
+    rate: watch::Receiver<f64>,
+    sent: Limiter,
+    next: Option<Pin<Box<Sleep>>>,
+}
+
+impl Outgoing {
+    pub fn new(rate: watch::Receiver<f64>) -> Self {
+        Self { slips: VecDeque::new(), rate, sent: Limiter::default(), next: None }
+    }
+
+    /// Has the task woken for those that must wait.
+    fn release(&mut self, due: &mut Vec<(ValidatorId, Slip)>, context: &mut Context) {
+        while !self.slips.is_empty() {
+            let per_second = SLIPS_HASTE * *self.rate.borrow() / PAYLOAD_BYTES as f64;
+            let at_once = SLIPS_AT_ONCE.max(per_second * HELD_BACK_FOR.as_secs_f64());
+            let (limit, now) = (Limit { per_second, at_once }, Instant::now());
+            if self.sent.admit(1, limit, now) {
+                due.extend(self.slips.pop_front());
+                continue;
+            }
+            let next = sleep_until(now + self.sent.wait_for(at_once / 2.0, limit, now));
+            if self.next.insert(Box::pin(next)).as_mut().poll(context).is_pending() {
+                return;
+            }
+        }
+    }
+}
+
 pub struct Dock {
     pub(crate) arrivals: mpsc::Sender<Arrival>,
     pub(crate) short: mpsc::Receiver<Letter>,
@@ -43,6 +80,7 @@ pub struct Dock {
     pub(crate) log: watch::Sender<Option<Arc<dyn Log>>>,
     pub(crate) lines_shown: Option<Instant>,
     pub(crate) slips: Slips,
+    pub(crate) outgoing: Outgoing,
     pub(crate) began: Instant,
 }
 
@@ -54,7 +92,7 @@ impl Dock {
         link: &mut Link,
         socket: &mut dyn Socket,
         context: &mut Context,
-    ) -> Vec<(ValidatorId, Vec<Slip>)> {
+    ) -> Vec<(ValidatorId, Slip)> {
         let mut for_guests = Vec::new();
         while let Poll::Ready(Some((to, bulk))) = match self.short.poll_recv(context) {
             Poll::Pending if link.has_room_for_bulk() => self.long.poll_recv(context),
@@ -64,9 +102,14 @@ impl Dock {
                 link.send_bulk(to, bulk, socket);
             } else {
                 let round = self.began.elapsed().as_secs() / GUESTS_ROUND.as_secs();
-                for_guests.push((to, bulk.slips(round)));
+                let slips = bulk.slips(round).into_iter().map(|slip| (to, slip));
+                match bulk.is_short() {
+                    true => for_guests.extend(slips),
+                    false => self.outgoing.slips.extend(slips),
+                }
             }
         }
+        self.outgoing.release(&mut for_guests, context);
         for_guests
     }
 

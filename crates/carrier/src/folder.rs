@@ -2,6 +2,7 @@
 
 use crate::Key;
 use bytes::Bytes;
+use lattice_protocol::Content;
 use std::{
     collections::BTreeMap,
     future::ready,
@@ -20,10 +21,7 @@ pub trait Folder: Send + Sync + 'static {
     /// Whether a copy is there that no verdict keeps. It may be the only one of a block that is yet to be run.
     fn is_loose(&self, key: &Key) -> bool;
 
-    /// All such copies.
-    fn loose(&self) -> Vec<Key>;
-
-    /// The caller checks the bytes.
+    /// Gives only the key's bytes. A copy that turns out to have others is no longer there.
     fn read(&self, key: Key) -> Later<Option<Bytes>>;
 
     /// Resolves once the bytes are durable. They replace any damaged copy.
@@ -49,12 +47,12 @@ impl Folder for MemoryFolder {
         self.has(key)
     }
 
-    fn loose(&self) -> Vec<Key> {
-        self.copies().keys().copied().collect()
-    }
-
     fn read(&self, key: Key) -> Later<Option<Bytes>> {
-        Box::pin(ready(self.copies().get(&key).cloned()))
+        let mut copies = self.copies();
+        if copies.get(&key).is_some_and(|bytes| Content::of(bytes) != Some(key.content)) {
+            copies.remove(&key);
+        }
+        Box::pin(ready(copies.get(&key).cloned()))
     }
 
     fn write(&self, key: Key, bytes: Bytes) -> Later<io::Result<()>> {

@@ -16,7 +16,22 @@ pub enum Purpose {
     Run,
     /// Nothing is added to the folder.
     Client,
+    /// See [`Carrier::restock`].
+    Restock,
 }
+
+/// Why the search for a closed block's bytes has ended without them. The surest sorts last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Miss {
+    /// Nothing more came.
+    Stalled,
+    /// Those who say that they lack them make a quorum with this node.
+    LackedByAQuorum,
+    /// Every other validator says so, and every leaver that this node knows.
+    LackedByAll,
+}
+
+pub(crate) type Reply = oneshot::Sender<Result<Bytes, Miss>>;
 
 /// Counts start at zero with each process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +46,7 @@ pub struct Figures {
 }
 
 pub(crate) enum Call {
-    Fetch(Key, Purpose, oneshot::Sender<Bytes>),
+    Fetch(Key, Purpose, Reply),
     /// One of those for this key has been dropped.
     Dropped(Key),
     Spread(Key, Bytes),
@@ -62,8 +77,16 @@ impl Carrier {
         Fetch { key, bytes, calls: self.calls.clone() }
     }
 
+    /// Fetches what this node owes, with the room that lanes and clients leave. It takes as long as parts keep
+    /// coming, and those that have come stay for the next try. The caller writes the bytes.
+    pub fn restock(&self, key: Key) -> impl Future<Output = Result<Bytes, Miss>> + use<> {
+        let mut fetch = self.fetch(key, Purpose::Restock);
+        async move { fetch.outcome().await }
+    }
+
     /// Sends the bytes to their keepers, and does so again from the folder if their block is logged much later.
-    /// The caller has checked that block. Repeats are cheap.
+    /// The caller has checked that block. Repeats are cheap. These bytes are dropped once the porter has
+    /// its own copy, so whatever room they hold bounds what waits for it.
     pub fn spread(&self, key: Key, bytes: Bytes) {
         _ = self.calls.send(Call::Spread(key, bytes));
     }
@@ -76,15 +99,21 @@ impl Carrier {
 /// The bytes, checked against their root. `None` if the node has stopped.
 pub struct Fetch {
     key: Key,
-    bytes: oneshot::Receiver<Bytes>,
+    bytes: oneshot::Receiver<Result<Bytes, Miss>>,
     calls: mpsc::UnboundedSender<Call>,
+}
+
+impl Fetch {
+    async fn outcome(&mut self) -> Result<Bytes, Miss> {
+        (&mut self.bytes).await.unwrap_or(Err(Miss::Stalled))
+    }
 }
 
 impl Future for Fetch {
     type Output = Option<Bytes>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.bytes).poll(context).map(Result::ok)
+        Pin::new(&mut self.bytes).poll(context).map(|outcome| outcome.ok()?.ok())
     }
 }
 

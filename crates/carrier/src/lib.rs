@@ -12,6 +12,7 @@ mod consignments;
 mod depot;
 mod dock;
 mod folder;
+mod guests;
 mod handle;
 mod message;
 mod outbox;
@@ -25,7 +26,7 @@ mod timers;
 
 pub use dock::{Dock, FIRST_GUEST, Log};
 pub use folder::{Folder, Later, MemoryFolder};
-pub use handle::{Calls, Carrier, Fetch, Figures, Purpose, channel};
+pub use handle::{Calls, Carrier, Fetch, Figures, Miss, Purpose, channel};
 pub use message::{Message, Reason, Tamper};
 pub use parts::{Key, PART_BYTES, Part};
 pub use porter::Porter;

@@ -29,11 +29,15 @@ pub enum Message {
     /// "Do you have the whole?" Only those who do answer.
     Seek(Key),
     Have(Key),
-    /// It withdraws the sender's request for this part, which another has sent.
+    /// It withdraws the sender's request for this part, which another has sent. A guest's own part is
+    /// acknowledged so.
     Got(Key, u32),
     /// To a keeper of the first part: "Shall I spread this?" It answers one of those who ask, if it lacks that part.
     Offer(Key),
     Spread(Key),
+    /// As [`Self::Seek`], and those who lack it say so too.
+    Inquire(Key),
+    HaveNot(Key),
 }
 
 /// Why a part is sent.

@@ -3,8 +3,8 @@
 use crate::{
     Calls, Dock, Folder, Key, Later, Log, Message, Purpose, Tamper,
     depot::{Depot, Errand},
-    dock::Letter,
-    handle::Call,
+    dock::{Letter, Outgoing},
+    handle::{Call, Reply},
     peers::Lines,
     timers::{FAILED_WRITES_LOGGED_EVERY, HELD_BACK_FOR, WRITES_APART},
 };
@@ -18,7 +18,7 @@ use std::{
     sync::Arc,
 };
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -37,7 +37,7 @@ enum Done {
 struct Waiter {
     purpose: Purpose,
     since: Instant,
-    reply: oneshot::Sender<Bytes>,
+    reply: Reply,
 }
 
 pub struct Porter {
@@ -52,6 +52,7 @@ pub struct Porter {
     long: mpsc::Sender<Letter>,
     lines: watch::Receiver<Lines>,
     log: watch::Receiver<Option<Arc<dyn Log>>>,
+    guests_rate: watch::Sender<f64>,
     tamper: Option<Tamper>,
     warned: Option<Instant>,
 }
@@ -70,6 +71,7 @@ impl Porter {
             (mpsc::channel(WAITING_ARRIVALS), watch::channel(lines), watch::channel(None));
         let (short, long) = (mpsc::channel(WAITING_SHORT_MESSAGES), mpsc::channel(WAITING_PARTS));
         let (waiters, writing, errands) = <_>::default();
+        let guests_rate = watch::channel(depot.guests_rate());
         let porter = Self {
             depot,
             folder,
@@ -82,6 +84,7 @@ impl Porter {
             long: long.0,
             lines: lines.1,
             log: log.1,
+            guests_rate: guests_rate.0,
             tamper: None,
             warned: None,
         };
@@ -93,6 +96,7 @@ impl Porter {
             log: log.0,
             lines_shown: None,
             slips: <_>::default(),
+            outgoing: Outgoing::new(guests_rate.1),
             began: Instant::now(),
         };
         (porter, dock)
@@ -140,6 +144,10 @@ impl Porter {
                     self.errands.push(Box::pin(read));
                 }
                 Errand::Deliver(key, bytes, has_copy) => self.deliver(key, bytes, has_copy),
+                Errand::GiveUp(key, miss) => {
+                    let waiters = self.waiters.remove(&key).unwrap_or_default();
+                    waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(Err(miss)));
+                }
             }
         }
         self.depot.take_said().into_iter().for_each(|(to, message)| self.send(to, message));
@@ -148,6 +156,7 @@ impl Porter {
         {
             self.send(to, message);
         }
+        self.guests_rate.send_replace(self.depot.guests_rate());
         *self.calls.figures.lock().expect("no holder panics") = self.depot.figures();
         // Room can come at any moment, also just after the loop above has found none.
         due.into_iter().chain(self.depot.has_parts_to_send().then(|| now + HELD_BACK_FOR)).min()
@@ -174,7 +183,7 @@ impl Porter {
             }
             Call::Dropped(key) if self.waiters.contains_key(&key) => self.review(key),
             Call::Dropped(_) => {}
-            Call::Spread(key, bytes) => self.depot.consign(key, bytes, Instant::now()),
+            Call::Spread(key, bytes) => self.depot.consign(key, &bytes, Instant::now()),
         }
     }
 
@@ -189,20 +198,20 @@ impl Porter {
         self.depot.want(key, purpose, Instant::now());
     }
 
-    /// A lane gets the bytes only once the folder has them. A client's fetch mends a damaged copy.
+    /// A lane gets the bytes only once the folder has them.
     fn deliver(&mut self, key: Key, bytes: Bytes, has_copy: bool) {
         let mut waiters = self.waiters.remove(&key).unwrap_or_default();
-        for waiter in waiters.extract_if(.., |it| has_copy || it.purpose == Purpose::Client) {
+        for waiter in waiters.extract_if(.., |it| has_copy || it.purpose != Purpose::Run) {
             let (shard, root, length) = (key.shard, key.content.root, bytes.len());
             let (purpose, wait_us) = (waiter.purpose, waiter.since.elapsed().as_micros() as u64);
             tracing::debug!(shard, %root, length, ?purpose, wait_us, "fetched");
-            _ = waiter.reply.send(bytes.clone());
+            _ = waiter.reply.send(Ok(bytes.clone()));
         }
-        let is_to_write = !has_copy && (!waiters.is_empty() || self.folder.has(&key));
-        if !waiters.is_empty() {
-            self.waiters.insert(key, waiters);
+        if waiters.is_empty() {
+            return;
         }
-        if is_to_write && self.writing.insert(key) {
+        self.waiters.insert(key, waiters);
+        if self.writing.insert(key) {
             let write = self.folder.write(key, bytes.clone());
             self.errands.push(Box::pin(async move {
                 let Err(error) = write.await else { return Done::Written(key, bytes) };

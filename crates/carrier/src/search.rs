@@ -4,16 +4,20 @@
 //! go to the holders first. If no holder is known or none answers, all validators are asked in turn.
 
 use crate::{
-    Key, Message, Purpose,
+    Key, Message, Miss, Purpose,
     peers::Peers,
     timers::{
         ASKED_AT_ONCE, CYCLES_APART, FETCHING_KEEPER_AWAITED_FOR, HELD_BACK_FOR,
-        KEEPER_AWAITED_FOR, LONGEST_EXTRA_PATIENCE, PROBE_RETRY, STALLED_AFTER,
+        KEEPER_AWAITED_FOR, LONGEST_EXTRA_PATIENCE, PROBE_RETRY, RESTOCK_STALLED_AFTER,
+        STALLED_AFTER,
     },
 };
 use lattice_link::{Limit, Limiter};
 use lattice_protocol::ValidatorId;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// A keeper asks so many holders at once until one has served it, since most may be lying backers.
@@ -23,7 +27,7 @@ const MOST_ASKED_AT_ONCE: usize = 8;
 const SOUGHT_AT_ONCE: usize = 32;
 /// A client's block has been run by about so many, so its search begins with fewer questions.
 const USUAL_HOLDERS: usize = 35;
-/// The messages that a node sends for all data that does not come, and as many for its clients.
+/// The messages that a node sends for all data that does not come, and as many for its clients and for owed files.
 const PROBES: Limit = Limit::per_second(300);
 /// A part that is arriving may take the line's time for so many. Bursts that overflow a short queue are
 /// repaired a few datagrams at a time.
@@ -64,8 +68,8 @@ pub struct Asking {
     pub peers: Peers,
     /// Requests are paced, so that their answers do not fill the queue before this node's downlink.
     answers: Gate,
-    /// Of others, and of clients.
-    probes: [Gate; 2],
+    /// Of lanes and keepers, of clients, and of owed files.
+    probes: [Gate; 3],
     pub said: Vec<(ValidatorId, Message)>,
 }
 
@@ -151,6 +155,8 @@ pub struct Search {
     pub log_seen: Option<u64>,
     gaps: BTreeMap<u32, Gap>,
     holders: BTreeMap<ValidatorId, Evidence>,
+    /// Those who have said that they lack the whole.
+    deniers: BTreeSet<ValidatorId>,
     /// Each peer may name one, or a liar would name all.
     informers: Vec<ValidatorId>,
     /// Keepers that have been told to send a part once it comes.
@@ -172,7 +178,7 @@ pub struct Search {
 
 impl Search {
     pub fn new(key: Key, me: ValidatorId, now: Instant) -> Self {
-        let (purpose, gaps, holders, informers, waited_for, vain_since) = <_>::default();
+        let (purpose, gaps, holders, deniers, informers, waited_for, vain_since) = <_>::default();
         Self {
             key,
             purpose,
@@ -183,6 +189,7 @@ impl Search {
             log_seen: None,
             gaps,
             holders,
+            deniers,
             informers,
             waited_for,
             vain_since,
@@ -231,6 +238,36 @@ impl Search {
                 gap.rests_until = now;
             });
             self.due = now;
+        }
+    }
+
+    pub fn note_denial(&mut self, peer: ValidatorId, now: Instant) {
+        self.holders.remove(&peer);
+        self.deniers.insert(peer);
+        self.due = now;
+    }
+
+    /// Whether it is over, and why. Only a search for an owed file ever is: other callers set their own time.
+    pub fn miss(&self, peers: &Peers, now: Instant) -> Option<Miss> {
+        let vain_since = self.vain_since.filter(|_| self.purpose == Some(Purpose::Restock))?;
+        let seats = &peers.lines.seats;
+        if self.sought < seats.count() {
+            return None;
+        }
+        let may_hold = |peer: &ValidatorId| {
+            *peer != peers.me && (self.holders.contains_key(peer) || !self.deniers.contains(peer))
+        };
+        let mut unheard = Vec::from_iter(seats.ids().filter(may_hold));
+        let lacking = seats.count() - unheard.len();
+        unheard.extend(peers.lines.leavers.iter().copied().filter(may_hold));
+        let is_awaited = now < vain_since + RESTOCK_STALLED_AFTER + peers.longest_usual_delay()
+            && unheard.iter().any(|&peer| peers.is_usable(peer, now));
+        let is_there = self.holders.values().any(|it| *it == Evidence::HasServed);
+        match unheard.is_empty() {
+            true => Some(Miss::LackedByAll),
+            false if is_awaited => None,
+            false if lacking >= seats.quorum() && !is_there => Some(Miss::LackedByAQuorum),
+            false => Some(Miss::Stalled),
         }
     }
 
@@ -324,8 +361,13 @@ impl Search {
         asking.said.len() > said_before
     }
 
-    fn gate(&self) -> usize {
-        usize::from(self.purpose == Some(Purpose::Client))
+    /// The more urgent have lower ones.
+    pub fn gate(&self) -> usize {
+        match self.purpose {
+            None | Some(Purpose::Run) => 0,
+            Some(Purpose::Client) => 1,
+            Some(Purpose::Restock) => 2,
+        }
     }
 
     fn give_up_on_late_peers(&mut self, peers: &mut Peers, now: Instant) {
@@ -447,7 +489,7 @@ impl Search {
         }
         if self.purpose.is_some() {
             let (seats, first) = (&peers.lines.seats, self.salt as u32 as usize + self.sought);
-            let width = match round == 0 && self.purpose == Some(Purpose::Client) {
+            let width = match round == 0 && self.purpose != Some(Purpose::Run) {
                 true => (2 + 2 * seats.count() / USUAL_HOLDERS).min(SOUGHT_AT_ONCE),
                 false => SOUGHT_AT_ONCE,
             };
@@ -462,7 +504,11 @@ impl Search {
                 .chain(leavers)
                 .filter(is_usable);
             let unknown = sought.filter(|peer| !self.holders.contains_key(peer));
-            said.extend(unknown.map(|peer| (peer, Message::Seek(self.key))));
+            let question = match self.purpose {
+                Some(Purpose::Restock) => Message::Inquire(self.key),
+                _ => Message::Seek(self.key),
+            };
+            said.extend(unknown.map(|peer| (peer, question.clone())));
         }
         asking.probes[self.gate()].spent.spend(said.len() as f64, PROBES, now);
         self.vain_messages += said.len();

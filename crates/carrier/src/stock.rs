@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 pub const MOST_STOCK_BYTES: usize = 256 << 20;
+/// What no block of the log names gives way first while it takes more, however many peers have sent it.
+const UNNAMED_BYTES: usize = MOST_STOCK_BYTES / 4;
 /// Short parts count for this much, which bounds their number.
 const LEAST_PART_BYTES: usize = PART_BYTES / 4;
 
@@ -29,6 +31,8 @@ pub struct Item {
     pub used: Instant,
     pub holder: Option<ValidatorId>,
     pub spread: Option<Instant>,
+    /// It was sought for the folder, which will ask again.
+    pub is_owed: bool,
     served: BTreeMap<ValidatorId, Limiter>,
     room: usize,
 }
@@ -88,8 +92,8 @@ impl Stock {
         now: Instant,
     ) -> &mut Item {
         let item = self.items.entry(key).or_insert_with(|| {
-            let (parts, whole, holder, spread, served, room) = <_>::default();
-            Item { parts, whole, payer, used: now, holder, spread, served, room }
+            let (parts, whole, holder, spread, is_owed, served, room) = <_>::default();
+            Item { parts, whole, payer, used: now, holder, spread, is_owed, served, room }
         });
         for part in parts {
             let room = part.bytes.len().max(LEAST_PART_BYTES);
@@ -112,8 +116,13 @@ impl Stock {
 
     /// If it is full, drops items of whoever takes the most room, so a flood displaces only itself.
     /// `standing` gives an item's payer, and whether it is being fetched. Returns those that went.
-    pub fn make_room(&mut self, standing: impl Fn(&Key, &Item) -> (Payer, bool)) -> Vec<Key> {
-        if self.room <= MOST_STOCK_BYTES {
+    /// The `coming` bytes are being read, and have their room already.
+    pub fn make_room(
+        &mut self,
+        coming: usize,
+        standing: impl Fn(&Key, &Item) -> (Payer, bool),
+    ) -> Vec<Key> {
+        if self.room + coming <= MOST_STOCK_BYTES {
             return Vec::new();
         }
         let mut accounts = BTreeMap::<Payer, (usize, Vec<_>)>::new();
@@ -125,15 +134,43 @@ impl Stock {
         }
         accounts.values_mut().for_each(|(_, items)| items.sort_by(|a, b| b.cmp(a)));
         let mut dropped = Vec::new();
-        while self.room > MOST_STOCK_BYTES / 8 * 7
-            && let Some((room, items)) = accounts.values_mut().max_by_key(|(room, _)| *room)
+        let is_peer = |payer: &Payer| matches!(payer, Payer::Peer(_));
+        let of_peers = accounts.iter().filter(|(payer, _)| is_peer(payer));
+        let mut unnamed: usize = of_peers.map(|(_, (room, _))| room).sum();
+        while self.room + coming > MOST_STOCK_BYTES / 8 * 7
+            && let Some((payer, (room, items))) = accounts
+                .iter_mut()
+                .max_by_key(|(payer, (room, _))| (is_peer(payer) && unnamed > UNNAMED_BYTES, *room))
             && let Some((.., key)) = items.pop()
             && let Some(item) = self.items.remove(&key)
         {
             *room -= item.room;
+            unnamed -= if is_peer(payer) { item.room } else { 0 };
             self.room -= item.room;
             dropped.push(key);
         }
         dropped
     }
+}
+
+#[test]
+fn many_peers_that_each_send_a_little_push_out_no_open_block() {
+    let (mut stock, bytes) = (Stock::default(), Bytes::from(vec![0; PART_BYTES]));
+    let mut add = |shard, parts, payer| {
+        let content = lattice_protocol::Content {
+            length: (32 << 20).try_into().unwrap(),
+            root: <_>::default(),
+        };
+        let part = |index| Part { index, path: Vec::new(), bytes: bytes.clone() };
+        stock.add(
+            Key { shard, content },
+            ((0..parts).map(part).collect(), None),
+            payer,
+            Instant::now(),
+        );
+        stock.make_room(0, |_, item| (item.payer, false))
+    };
+    add(0, 128, Payer::Shard(0));
+    let dropped = Vec::from_iter((1..300).flat_map(|peer| add(peer, 14, Payer::Peer(peer))));
+    assert!(!dropped.is_empty() && dropped.iter().all(|key| key.shard != 0));
 }

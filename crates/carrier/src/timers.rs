@@ -22,6 +22,8 @@ pub const FETCHING_KEEPER_AWAITED_FOR: Duration = ms(900);
 pub const CYCLES_APART: Duration = ms(300);
 /// Without any part in this time, the data is probably withheld, and only one part is asked for.
 pub const STALLED_AFTER: Duration = secs(2);
+/// Without any part in this time, the search for an owed file makes way for the next.
+pub const RESTOCK_STALLED_AFTER: Duration = secs(10);
 /// Between such probes, and between questions for who has the whole.
 pub const PROBE_RETRY: Retry = Retry::between(ms(300), secs(2)).growing(125, 3);
 /// So much of the line's time is asked for at once. It fits the envelope's queue.
@@ -39,6 +41,8 @@ pub const STRUCK_FOR: Duration = secs(20);
 pub const LINES_SHOWN_EVERY: Duration = ms(450);
 /// Nothing measures it, so it is taken to be the envelope's longest.
 pub const GUESTS_ROUND_TRIP: Duration = ms(300);
+/// For a guest's word that a part has come: the part's own time at the least rate, and that round trip.
+pub const GUESTS_ANSWER_AWAITED_FOR: Duration = ms(800);
 /// Within this time the copies of a message to a guest fill each other's gaps, and it arrives only once.
 pub const GUESTS_ROUND: Duration = secs(8);
 
@@ -48,6 +52,8 @@ pub const GUESTS_ROUND: Duration = secs(8);
 pub const REQUEST_KEPT_FOR: Duration = secs(5);
 /// A block can wait at the door for a while before it is logged.
 pub const IDLE_PARTS_KEPT_FOR: Duration = secs(30);
+/// Longer than the rest between two tries for an owed file.
+pub const OWED_PARTS_KEPT_FOR: Duration = secs(600);
 /// What is in the folder is quick to read again.
 pub const IDLE_COPY_KEPT_FOR: Duration = secs(3);
 /// Producers repeat a block every second or so, and its keepers rarely lose anything.
@@ -55,8 +61,8 @@ pub const SPREADS_APART: Duration = secs(10);
 /// Between offers of one block's bytes, beyond the time that their spreading takes.
 pub const OFFERS_APART: Duration = secs(1);
 pub const SWEPT_EVERY: Duration = secs(1);
-/// A failed read may have been a passing fault.
-pub const DAMAGE_BELIEVED_FOR: Duration = secs(60);
+/// After a read has failed. Peers are asked meanwhile.
+pub const READS_APART: Duration = secs(1);
 pub const WRITES_APART: Duration = secs(1);
 /// A full disk lasts, and would otherwise fill the log.
 pub const FAILED_WRITES_LOGGED_EVERY: Duration = secs(60);

@@ -4,8 +4,8 @@ mod inbox;
 mod still;
 
 use crate::{
-    Departure, Fence, Fork, Outdated, Retention, Switch, Wait, chain::Stakes, horizon::Horizon,
-    petitions, timers::LONGEST_REFRESH,
+    Arrears, Departure, Fence, Fork, Outdated, Retention, Switch, Wait, chain::Stakes,
+    horizon::Horizon, petitions, timers::LONGEST_REFRESH,
 };
 use inbox::Inbox;
 use lattice_carrier::Carrier;
@@ -143,6 +143,7 @@ pub struct Handle {
     published: Arc<Mutex<Published>>,
     inbox: Arc<Mutex<Inbox>>,
     retention: Arc<Mutex<Retention>>,
+    arrears: Arc<Mutex<Option<Arrears>>>,
     last_turn: Arc<Mutex<Instant>>,
     applied: broadcast::Sender<Arc<Applied>>,
     submissions: mpsc::Sender<Request>,
@@ -188,6 +189,7 @@ impl Handle {
             published,
             inbox: Arc::default(),
             retention: Arc::default(),
+            arrears: Arc::default(),
             last_turn,
             applied,
             submissions,
@@ -215,6 +217,15 @@ impl Handle {
         let succession = self.published().succession.clone();
         retention.follow(&succession);
         retention.clone()
+    }
+
+    pub fn arrears(&self) -> Arrears {
+        let counted = self.arrears.lock().expect("no holder panics").clone();
+        counted.unwrap_or_else(|| Arrears::uncounted(self))
+    }
+
+    pub(crate) fn show_arrears(&self, arrears: Arrears) {
+        *self.arrears.lock().expect("no holder panics") = Some(arrears);
     }
 
     /// Without its handovers. `None` until a snapshot of this protocol is final.

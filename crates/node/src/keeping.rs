@@ -1,21 +1,23 @@
-//! The store's folder of blocks' bytes, as the carrier and the door use it, and its upkeep.
+//! The store's folder of blocks' bytes, as the carrier and the door use it, and what the node owes it (P8).
 
+mod debts;
+mod owner;
 mod restock;
 mod retention;
+mod share;
 
+pub use owner::Arrears;
 pub use retention::Retention;
 
-use crate::Handle;
+pub(crate) use owner::Owner;
+
 use bytes::Bytes;
 use lattice_carrier::{Folder, Key, Later};
 use lattice_ledger::Ledger;
 use lattice_protocol::Manifest;
-use lattice_store::{Archive, BlockFolder, Outlook};
+use lattice_store::{Archive, BlockFolder};
 use std::{io, sync::Arc, time::Duration};
-use tokio::{sync::oneshot, task::JoinSet};
-
-/// In log time. Each round looks at every file's entry.
-const ROUNDS_APART_US: u64 = 2_000_000;
+use tokio::sync::oneshot;
 
 /// A leaver's clock runs on in an outage, in which log time does not.
 const LEAVERS_SLACK_US: u64 = 60_000_000;
@@ -38,6 +40,16 @@ impl Keeping {
         self.0.read_in_background(|folder| _ = done.send(job(folder)));
         async { outcome.await.ok() }
     }
+
+    /// The same for one that tends the folder.
+    async fn tend<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&BlockFolder) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, outcome) = oneshot::channel();
+        self.0.tend_in_background(|folder| _ = done.send(job(folder)));
+        outcome.await.ok()
+    }
 }
 
 impl Folder for Keeping {
@@ -47,10 +59,6 @@ impl Folder for Keeping {
 
     fn is_loose(&self, key: &Key) -> bool {
         self.0.is_unkept(&(key.shard, key.content))
-    }
-
-    fn loose(&self) -> Vec<Key> {
-        self.0.unkept().into_iter().map(|(shard, content)| Key { shard, content }).collect()
     }
 
     fn read(&self, Key { shard, content }: Key) -> Later<Option<Bytes>> {
@@ -77,50 +85,4 @@ pub(crate) fn time_to_keep(folder: &BlockFolder, ledger: &Ledger) -> Duration {
     // What earlier rules have promised may reach further than the present ones.
     let until_us = ledger.kept_until_us(0).max(ledger.kept_until_us(now_us + open_us));
     Duration::from_micros(until_us - now_us + LEAVERS_SLACK_US)
-}
-
-/// Frees the bytes that nothing keeps, in the background.
-#[derive(Default)]
-pub(crate) struct Sweeper {
-    swept_us: Option<u64>,
-    /// It ends with the node.
-    restocking: JoinSet<()>,
-}
-
-impl Sweeper {
-    /// Call it often. A node that is catching up does not know which blocks are open, and frees nothing.
-    pub fn tend(&mut self, node: &Handle) {
-        let (archive, ledger) = (node.archive().clone(), node.settled().ledger.clone());
-        let now_us = ledger.now_us();
-        if self.swept_us.is_some_and(|it| it.abs_diff(now_us) < ROUNDS_APART_US) || !node.is_ready()
-        {
-            return;
-        }
-        if self.swept_us.replace(now_us).is_none() {
-            let unseen = archive.blocks().first_unseen()..ledger.verdict_count();
-            let undecided = restock::lacking_of_the_undecided(node, &ledger);
-            let is_due = ledger.may_keep_bytes() && !(unseen.is_empty() && undecided.is_empty());
-            archive.blocks().note_owed(is_due.into());
-            if is_due {
-                self.restocking.spawn(restock::restock(node.clone(), undecided, unseen));
-            }
-        }
-        if archive.blocks().skip_if_empty(ledger.verdict_count()) {
-            return;
-        }
-        node.archive().blocks().tend_in_background(move |folder| {
-            let named =
-                ledger.undecided_blocks().flat_map(|it| it.contents().map(|c| (it.shard, c)));
-            let outlook = Outlook {
-                now_us,
-                verdict_count: ledger.verdict_count(),
-                undecided: named.collect(),
-                kept_until_us: &|closed_us| ledger.kept_until_us(closed_us),
-                verdict: &|sequence| archive.get(sequence).ok().flatten(),
-            };
-            if let Err(cause) = folder.tend(&outlook) {
-                tracing::error!(%cause, "cannot rename or delete files in the folder `blocks`");
-            }
-        });
-    }
 }

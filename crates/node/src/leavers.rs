@@ -44,6 +44,8 @@ pub struct Extent {
     pub era: u64,
     pub verdicts: u64,
     pub root: Digest,
+    /// Its last log time. It may have run any block that was logged by then.
+    pub time_us: u64,
     /// New with each run of the leaver, so that no old confirmation counts.
     nonce: Digest,
 }
@@ -51,7 +53,7 @@ pub struct Extent {
 impl Extent {
     fn to_bytes(self) -> Vec<u8> {
         let (era, verdicts) = (self.era.to_be_bytes(), self.verdicts.to_be_bytes());
-        [&era[..], &verdicts, &self.root.0, &self.nonce.0].concat()
+        [&era[..], &verdicts, &self.root.0, &self.time_us.to_be_bytes(), &self.nonce.0].concat()
     }
 }
 
@@ -76,7 +78,7 @@ impl Statement for Offer {
 pub struct Confirmation {
     pub validator: ValidatorId,
     pub extent: Extent,
-    /// Whether the validator holds all of that, durably.
+    /// Whether the validator holds all of that durably, and its share of those blocks' bytes.
     pub is_held: bool,
 }
 
@@ -92,7 +94,8 @@ impl Statement for Confirmation {
 /// Whether a node whose seat was vacated, or has gone to another operator, is still needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Departure {
-    /// The seated validators that have signed that they hold all of this node's history.
+    /// The seated validators that have signed that they hold all of this node's history, and their shares
+    /// of its blocks' bytes.
     pub holders: u64,
     /// A quorum. With that many the history no longer needs this node.
     pub needed: u64,
@@ -130,7 +133,7 @@ impl fmt::Display for Departure {
         write!(
             f,
             "only {holders} of the {needed} seated validators that are needed have confirmed that \
-             they hold all of its history: keep this node running, and keep its data folder"
+             they hold all of its history and their shares of recent blocks' data: keep this node running, and keep its data folder"
         )
     }
 }
@@ -213,7 +216,8 @@ pub struct Bequest {
 impl Bequest {
     pub fn new(nonce: [u8; 32], me: ValidatorId, now: Instant) -> Self {
         let nonce = HexBytes(nonce);
-        let extent = Extent { era: 0, verdicts: 0, root: Frontier::default().root(), nonce };
+        let extent =
+            Extent { era: 0, verdicts: 0, root: Frontier::default().root(), time_us: 0, nonce };
         Self {
             extent,
             has_left: false,
@@ -227,7 +231,7 @@ impl Bequest {
     pub fn review(
         &mut self,
         known: &StoredSuccession,
-        verdicts: &Frontier,
+        (verdicts, time_us): (&Frontier, u64),
         (me, key): (ValidatorId, HexBytes<32>),
     ) {
         let committee = known.current();
@@ -236,11 +240,16 @@ impl Bequest {
             self.holders.retain(|&seat, key| Some(*key) == key_of(committee, seat));
         }
         let root = verdicts.root();
-        if self.extent.root != root {
+        if (self.extent.root, self.extent.time_us) != (root, time_us) {
             self.holders.clear();
         }
-        self.extent =
-            Extent { era: committee.era(), verdicts: verdicts.size(), root, ..self.extent };
+        self.extent = Extent {
+            era: committee.era(),
+            verdicts: verdicts.size(),
+            root,
+            time_us,
+            ..self.extent
+        };
     }
 
     /// The seat to notify now, if it is time for that.

@@ -108,7 +108,7 @@ impl Archive {
 
     /// How often damage has been found since the opening.
     pub fn damage_found(&self) -> u64 {
-        self.0.flushed.damage.found()
+        self.0.flushed.damage.found() + self.0.blocks.damage_found()
     }
 
     /// Reads a few verdicts from `from` as a client would, to find damage before one does. Returns

@@ -17,7 +17,7 @@ mod sealed;
 mod signing;
 
 pub use archive::{Archive, Lack, Latest, Page, ProvedLeaf, ProvedPage, Remnant};
-pub use blocks::{BlockBytes, BlockFiles, BlockFolder, MemoryFiles, Outlook, Part, Room};
+pub use blocks::{BlockBytes, BlockFiles, BlockFolder, MemoryFiles, Outlook, Part, Room, Scrub};
 pub use disk::{Chore, DataFile, Disk, Inodes, Space};
 pub use error::StoreError;
 pub use folder::{FolderDisk, FolderView, Ownership, label_folder};

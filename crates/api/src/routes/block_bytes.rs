@@ -42,8 +42,8 @@ pub async fn take(
     let load = unread.receive(&Desk::from_ref(api), client).await?;
     for (content, bytes) in load.parts(&block.message) {
         let key = Key { shard, content };
-        // First, since the block's wait has begun. And a copy, which leaves the client's room free.
-        api.node.carrier().spread(key, bytes.to_vec().into());
+        // First, since the block's wait has begun. The bytes hold the client's room until it has them.
+        api.node.carrier().spread(key, bytes.clone());
         lattice_node::Keeping::of(api.node.archive()).write(key, bytes).await.map_err(|cause| {
             tracing::error!(shard, %cause, "cannot write a block's bytes to the folder `blocks`");
             ErrorCode::Busy.because("this node cannot store the block's bytes; try another")

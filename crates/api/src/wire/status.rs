@@ -118,10 +118,20 @@ pub struct Status {
     /// Those of them that the node skipped in order to vote sooner, and has yet to fetch.
     #[serde(default)]
     pub missing_verdicts: u64,
-    /// How many recent blocks' data or codes it has yet to fetch, after a wipe or an absence. It is 1 until
-    /// the node has counted them.
+    /// How many recent blocks' data or codes it should hold, and has yet to fetch. It is at least 1 until the
+    /// node has counted them.
     #[serde(default)]
     pub missing_files: u64,
+    /// Those of them that the other validators say they lack too.
+    #[serde(default)]
+    pub lost_files: u64,
+    /// Whether its folder is new, wiped or restored, and still lacks files that may be had. `/health` then
+    /// gives 503.
+    #[serde(default)]
+    pub refilling: bool,
+    /// Set while files in `blocks` are damaged, or cannot be read or deleted.
+    #[serde(default)]
+    pub file_fault: Option<String>,
     pub open_blocks: usize,
     pub open_disputes: usize,
     /// The open blocks that wait for their data.

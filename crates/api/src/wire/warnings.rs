@@ -44,7 +44,9 @@ impl Status {
             _ if self.is_frozen() => Health::Frozen { last_turn_ms: self.process.last_turn_ms },
             Some(conflict) if self.is_outrun() => Health::Forked { conflict },
             // Operators replace one node after another on this signal, and the last copy must not go.
-            conflict if is_ready && self.holds_all_verdicts() => Health::Ready { conflict },
+            conflict if is_ready && self.holds_all_verdicts() && !self.refilling => {
+                Health::Ready { conflict }
+            }
             _ => Health::CatchingUp { mismatch: self.mismatch.clone() },
         }
     }
@@ -72,6 +74,7 @@ impl Status {
             // While nothing becomes final, blocks pile up however many lanes there are.
             self.overload.clone().filter(|_| self.standstill().is_none()),
             self.missing_history(),
+            self.file_fault.as_ref().map(|fault| format!("{fault}; the disk may be failing")),
             self.missing_bytes(),
             self.roster_trouble(),
             self.switch.as_ref().filter(|it| it.leaves_it_behind()).map(<_>::to_string),
@@ -129,8 +132,11 @@ impl Status {
 
     fn missing_bytes(&self) -> Option<String> {
         (self.missing_files > 0 && self.departure.is_none()).then(|| {
-            "the node is fetching its share of recent blocks' data: until then, wipe no other"
-                .into()
+            let lost = match self.lost_files {
+                0 => String::new(),
+                lost => format!("; its peers lack {lost} of those files too, so start any validator or leaver that is down"),
+            };
+            format!("the node is fetching its share of recent blocks' data: until then, wipe no other{lost}")
         })
     }
 

@@ -47,7 +47,7 @@ async fn bytes_go_to_one_node_and_come_back_from_any() {
     let send = network.client(1).submit_block_with(&block, Some(data.clone()), Some(code.clone()));
     let (receipt, decision) = tokio::join!(send, accept(&network, &block, 2));
     assert_eq!((receipt.unwrap().lacks_bytes, decision), (false, Decision::Accept));
-    assert_eq!([0, 1].map(|member| held(&network, member)), [0, 2]);
+    assert_eq!(held(&network, 1), 2);
 
     let get = |slot, part| network.client(2).block_bytes(0, slot, part);
     assert_eq!(get(1, BlockPart::Data).await.unwrap(), data);

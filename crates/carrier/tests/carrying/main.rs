@@ -5,7 +5,7 @@ mod network;
 use bytes::Bytes;
 use futures::future::join_all;
 use lattice_carrier::{
-    Folder, Key, Later, MOST_STOCK_BYTES, Message, PART_BYTES, Part, Purpose, Reason, Tamper,
+    Folder, Key, Later, MOST_STOCK_BYTES, Message, Miss, PART_BYTES, Part, Purpose, Reason, Tamper,
 };
 use lattice_link::{
     Bulk,
@@ -185,6 +185,21 @@ async fn nor_do_those_whose_doors_have_restarted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_those_whose_files_were_given_up_and_came_back() {
+    let network = Network::honest(150);
+    let blocks = Vec::from_iter((0..100).map(|shard| network.block(shard, 10_000)));
+    (0..).zip(&blocks).for_each(|(door, block)| network.submit(door, block));
+    network.folders.iter().for_each(|folder| folder.copies().clear());
+    sleep(secs(45)).await;
+    network.log(network.block(0, 1).0, Some(Vec::new()));
+    sleep(secs(1)).await;
+    // A repeat without the bytes does that.
+    (0..).zip(&blocks).for_each(|(door, block)| network.give(door, block));
+    let wait = log_and_run(&network, &blocks).await;
+    assert!(wait < ms(1500), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_block_that_has_waited_at_many_doors_is_spread_by_one() {
     let network = Network::honest(40);
     let block = network.block(0, MB);
@@ -230,16 +245,60 @@ async fn a_thin_line_among_wide_ones_draws_each_part_about_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_copy_is_served_to_no_one_and_is_replaced() {
+async fn a_damaged_copy_is_served_to_no_one_and_a_lane_s_fetch_replaces_it() {
     let network = Network::honest(7);
     let block = network.block(0, MB);
     network.give(1, &(block.0, vec![0; MB].into()));
     assert!(timeout(secs(5), network.carriers[0].fetch(block.0, Purpose::Client)).await.is_err());
     network.give(2, &block);
-    network.fetch([0, 1], &block, Purpose::Client).await;
-    sleep(ms(1)).await;
+    network.fetch([0, 1], &block, Purpose::Run).await;
     assert!(network.folders[1].copies()[&block.0] == block.1);
     assert_eq!(network.carriers[0].figures().bad_messages, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owed_file_is_fetched_for_as_long_as_parts_come_and_keeps_them_through_a_stall() {
+    let network = Network::honest(4);
+    network.wires().ports[0].mbit_s = Some(1.0);
+    warm_up(&network).await;
+    let (block, began) = (network.block(0, 8 * MB), Instant::now());
+    network.give(1, &block);
+    let outage = async {
+        sleep(secs(45)).await;
+        network.wires().ports[1].is_down = true;
+    };
+    let (missed, ()) = tokio::join!(network.carriers[0].restock(block.0), outage);
+    assert!(missed == Err(Miss::Stalled) && began.elapsed() > secs(45));
+    sleep(secs(60)).await;
+    network.wires().ports[1].is_down = false;
+    sleep(secs(20)).await;
+    assert!(network.carriers[0].restock(block.0).await == Ok(block.1));
+    assert!(network.carriers[0].figures().bytes_received < 10 * MB as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owed_file_is_missed_only_once_all_were_asked_and_says_who_lacks_it() {
+    let network = Network::honest(150);
+    let (rare, lost) = (network.block(0, 1000), network.block(0, 1000).0);
+    network.give(77, &rare);
+    let restock =
+        |key| join_all((0..10).map(|node| network.carriers[node].restock(key)).collect::<Vec<_>>());
+    assert!(restock(rare.0).await.iter().all(|it| *it == Ok(rare.1.clone())));
+    for (down, miss) in [(0, Miss::LackedByAll), (50, Miss::LackedByAQuorum), (51, Miss::Stalled)] {
+        (150 - down..150).for_each(|node| network.wires().ports[node].is_down = true);
+        network.wires().loss = 0.0;
+        assert_eq!(network.carriers[0].restock(lost).await, Err(miss));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_porter_holds_an_upload_s_room_until_it_has_its_own_copy() {
+    let network = Network::honest(4);
+    let (key, upload) = network.block(0, MB);
+    network.carriers[0].spread(key, upload.clone());
+    assert!(!upload.is_unique());
+    sleep(ms(1)).await;
+    assert!(upload.is_unique() && network.carriers[0].figures().bytes_in_memory >= MB as u64);
 }
 
 #[tokio::test(start_paused = true)]
@@ -333,10 +392,6 @@ impl Folder for FullDisk {
 
     fn is_loose(&self, key: &Key) -> bool {
         self.0.is_loose(key)
-    }
-
-    fn loose(&self) -> Vec<Key> {
-        self.0.loose()
     }
 
     fn read(&self, key: Key) -> Later<Option<Bytes>> {

@@ -1,15 +1,15 @@
 //! The node's part in carrying blocks' data: it shows the carrier the log, and lends it the link.
 
 use super::Node;
-use crate::{NodeError, keeping::Sweeper};
+use crate::{NodeError, keeping::Owner};
 use lattice_carrier::{Carrier, Folder, Key, Log, Porter, Purpose};
 use lattice_execution::{Fetch, Supply, Want};
-use lattice_ledger::{Ledger, OpenBlock};
+use lattice_ledger::Ledger;
 use lattice_planner::Planner;
 use lattice_protocol::{Content, Digest, ValidatorId};
 use std::{
-    collections::BTreeSet,
-    sync::{Arc, LazyLock},
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, LazyLock, OnceLock},
 };
 use tokio::time::Instant;
 
@@ -18,12 +18,12 @@ pub struct Carrying {
     porter: Option<Porter>,
     /// The last state that it was shown.
     shown: Digest,
-    sweeper: Sweeper,
+    owner: Owner,
 }
 
 impl Carrying {
     pub fn new(porter: Porter) -> Self {
-        Self { porter: Some(porter), shown: Digest::default(), sweeper: Sweeper::default() }
+        Self { porter: Some(porter), shown: Digest::default(), owner: Owner::default() }
     }
 }
 
@@ -39,22 +39,39 @@ impl Supply for LanesSupply {
     }
 }
 
-/// With the shards that are short of lines.
-struct OpenBlocks(Arc<Ledger>, BTreeSet<u16>);
+struct OpenBlocks {
+    ledger: Arc<Ledger>,
+    short_of_lines: BTreeSet<u16>,
+    /// The slots of the blocks that name each key. The porter makes it, on its own thread.
+    slots: OnceLock<BTreeMap<Key, Vec<u32>>>,
+}
+
+impl OpenBlocks {
+    fn slots(&self) -> &BTreeMap<Key, Vec<u32>> {
+        self.slots.get_or_init(|| {
+            let mut slots = BTreeMap::<_, Vec<_>>::new();
+            for block in self.ledger.open_blocks().map(|open| &open.block) {
+                Key::all_of(block).for_each(|key| slots.entry(key).or_default().push(block.slot));
+            }
+            slots
+        })
+    }
+}
 
 impl Log for OpenBlocks {
     fn keys(&self) -> BTreeSet<Key> {
-        self.0.open_blocks().flat_map(|open| Key::all_of(&open.block)).collect()
+        self.slots().keys().copied().collect()
     }
 
     fn holders(&self, key: &Key) -> Vec<ValidatorId> {
-        let names_it = |open: &&OpenBlock| Key::all_of(&open.block).any(|it| it == *key);
-        let blocks = Vec::from_iter(self.0.open_blocks().filter(names_it));
-        self.0.seats().ids().filter(|&id| blocks.iter().any(|open| open.was_run_by(id))).collect()
+        let slots = self.slots().get(key).into_iter().flatten();
+        let blocks = Vec::from_iter(slots.filter_map(|&it| self.ledger.open_block(key.shard, it)));
+        let has_run_one = |id: &ValidatorId| blocks.iter().any(|open| open.was_run_by(*id));
+        self.ledger.seats().ids().filter(has_run_one).collect()
     }
 
     fn is_short_of_lines(&self, shard: u16) -> bool {
-        self.1.contains(&shard)
+        self.short_of_lines.contains(&shard)
     }
 }
 
@@ -75,15 +92,17 @@ impl Node {
             // Planning is put off while a vote waits, so this goes by a plan that is made already.
             let log = || {
                 let planner = LazyLock::get(&self.chain.settled().planner);
-                let short = planner.map(Planner::shards_short_of_lines).unwrap_or_default();
-                Arc::new(OpenBlocks(tip.ledger.clone(), short)) as Arc<dyn Log>
+                let short_of_lines =
+                    planner.map(Planner::shards_short_of_lines).unwrap_or_default();
+                let (ledger, slots) = (tip.ledger.clone(), OnceLock::new());
+                Arc::new(OpenBlocks { ledger, short_of_lines, slots }) as Arc<dyn Log>
             };
             self.network.dock.show_log(has_bytes.then(log));
         }
     }
 
     pub(super) fn tend_carrier(&mut self, now: Instant) -> Result<(), NodeError> {
-        self.carrying.sweeper.tend(&self.clients.handle);
+        self.carrying.owner.tend(&self.clients.handle, now);
         let network = &mut self.network;
         let leavers = || network.guests.set_leavers(self.leavers.senders(now));
         network.dock.show_lines(&network.link, &self.seat.committee, leavers, now);

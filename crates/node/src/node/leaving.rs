@@ -70,8 +70,10 @@ impl Node {
         self.standing().is_ready && self.archive.missing() == 0 && self.archive.damage().is_none()
     }
 
-    fn holds(&self, Extent { era, verdicts, root, .. }: Extent) -> bool {
+    fn holds(&self, Extent { era, verdicts, root, time_us, .. }: Extent) -> bool {
         self.holds_all_history()
+            && (!self.chain.settled().ledger.may_keep_bytes()
+                || self.clients.handle.arrears().spare(era, time_us))
             && era <= self.seat.committee.era()
             && verdicts <= self.archive.flushed_len()
             && self.archive.frontier_at(verdicts).is_ok_and(|tree| tree.root() == root)
@@ -92,7 +94,8 @@ impl Node {
     /// Call it on every tick of a dormant node.
     pub(super) fn offer_history(&mut self, now: Instant) {
         let (known, seat) = (self.network.courier.succession(), &self.seat);
-        self.bequest.review(known, &self.archive.frontier(), (seat.me, seat.secret.signing_key()));
+        let reach = (&self.archive.frontier(), self.chain.settled().ledger.now_us());
+        self.bequest.review(known, reach, (seat.me, seat.secret.signing_key()));
         let keeping = || time_to_keep(self.archive.blocks(), &self.chain.settled().ledger);
         let departure = self.bequest.departure(known.current(), keeping, now);
         let before = std::mem::replace(&mut self.clients.shown.departure, departure);

@@ -203,9 +203,9 @@ impl Network {
     fn poll_pace(&mut self, context: &mut Context<'_>) {
         loop {
             self.pace();
-            for (guest, slips) in self.dock.load(&mut self.link, self.socket.as_mut(), context) {
+            for (guest, slip) in self.dock.load(&mut self.link, self.socket.as_mut(), context) {
                 if let Some(to) = self.guests.sender(guest) {
-                    slips.into_iter().for_each(|slip| self.tell(to, Word::Slip(slip)));
+                    self.tell(to, Word::Slip(slip));
                 }
             }
             let Some(due) = self.link.next_release() else { return };

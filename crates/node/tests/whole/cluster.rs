@@ -1,6 +1,7 @@
 //! Nodes, usually four, with perfect links and lanes that lack all data, so the first four shards'
 //! blocks are soon rejected. Any others stay open, and make the state large.
 
+use crate::volume::Volume;
 use lattice_execution::{Output, Worker};
 use lattice_ledger::Ledger;
 use lattice_link::{DATAGRAM_BYTES, Socket};
@@ -105,6 +106,7 @@ impl Worker for Voucher {
         for open in ledger.open_blocks().filter(|open| open.block.units != UNRUN_UNITS) {
             _ = self.0.try_send(Output::Reading(open.reference, reading));
         }
+        answer_roll_call(&self.0, ledger);
     }
 }
 
@@ -113,15 +115,21 @@ impl Worker for EmptyHanded {
         for open in ledger.open_blocks().filter(|open| open.block.shard < 4) {
             _ = self.0.try_send(Output::Pass(open.reference, PassCause::Unavailable));
         }
-        if ledger.roll_call_us().is_some() {
-            _ = self.0.try_send(Output::Hello { probe_ns: 1000 });
-        }
+        answer_roll_call(&self.0, ledger);
+    }
+}
+
+fn answer_roll_call(outputs: &mpsc::Sender<Output>, ledger: &Ledger) {
+    if ledger.roll_call_us().is_some() {
+        _ = outputs.try_send(Output::Hello { probe_ns: 1000 });
     }
 }
 
 #[derive(Default)]
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
+    /// A real folder for blocks' bytes, in place of that disk's.
+    pub volume: Option<Arc<Volume>>,
     /// If its operator is not the genesis file's.
     pub newcomer: Option<Secret>,
     /// Where it listens, if not where the genesis file says.
@@ -208,6 +216,14 @@ impl Cluster {
         Some(answer.ok()??.0)
     }
 
+    /// Nothing reaches the seat until `meanwhile` has ended.
+    pub async fn deafen(&self, seat: ValidatorId, meanwhile: impl Future<Output = ()>) {
+        let address = resolved(&first_address(seat));
+        let wire = self.wires.lock().unwrap().remove(&address).unwrap();
+        meanwhile.await;
+        self.wires.lock().unwrap().insert(address, wire);
+    }
+
     pub fn flood(&self, seat: ValidatorId, datagrams: usize) {
         let wire = self.wires.lock().unwrap()[&resolved(&first_address(seat))].clone();
         (0..datagrams).for_each(|_| wire.send((vec![0; 8], resolved("stranger:1"))).unwrap());
@@ -263,7 +279,10 @@ impl Cluster {
                 .unwrap_or(Secret::test_validator(0, node as ValidatorId)),
             keyring: Some(Box::new(machine.spare_keys.clone())),
             found: machine.found.take(),
-            disk: machine.disk.clone(),
+            disk: match &machine.volume {
+                Some(volume) => volume.beside(machine.disk.clone()),
+                None => machine.disk.clone(),
+            },
             signing: machine.signing.clone(),
             socket,
             tap,

@@ -87,8 +87,8 @@ impl Cluster {
         self.start(node, None);
     }
 
-    fn owes(&self, node: usize) -> Option<u64> {
-        self.node(node).archive().blocks().owed()
+    fn owes(&self, node: usize) -> u64 {
+        self.node(node).arrears().files
     }
 
     fn holds_the_bytes(&self, node: usize) -> bool {
@@ -102,7 +102,7 @@ async fn wiping_every_node_in_turn_loses_no_bytes() {
     for node in [1, 0, 2, 3] {
         cluster.wipe_and_start(node);
         pass(40).await;
-        assert_eq!(cluster.owes(node), Some(0));
+        assert_eq!(cluster.owes(node), 0);
     }
     // Longer than bytes stay that nothing keeps.
     pass(140).await;
@@ -112,32 +112,31 @@ async fn wiping_every_node_in_turn_loses_no_bytes() {
 #[tokio::test(start_paused = true)]
 async fn a_node_goes_on_asking_through_its_own_restart_and_its_holder_s_absence() {
     let mut cluster = Cluster::with_one_holder().await;
-    cluster.wipe_and_start(1);
-    pass(40).await;
-    // Both copies are out of reach when node 2 comes back empty.
     cluster.kill(2);
     cluster.machines[2].disk = <_>::default();
-    let holders = [0, 1].map(|node| cluster.machines[node].disk.clone());
+    // All copies are out of reach when node 2 comes back empty.
+    let holders = [0, 1, 3].map(|node| cluster.machines[node].disk.clone());
     let files = holders.each_ref().map(|disk| lattice_store::Disk::block_files(&**disk));
     let names = files.each_ref().map(|it| it.list().unwrap().remove(0));
-    (0..2).for_each(|node| files[node].rename(&names[node], "away").unwrap());
+    (0..3).for_each(|nth| files[nth].rename(&names[nth], "away").unwrap());
+    pass(5).await;
     cluster.start(2, None);
     pass(10).await;
     // It holds another file meanwhile, and so has a reason to write its mark.
     let other = (0, Content::of(b"other").unwrap());
     cluster.node(2).archive().blocks().write(&other, &"other".into()).unwrap();
     pass(50).await;
-    assert_eq!((cluster.owes(2), cluster.holds_the_bytes(2)), (Some(1), false));
+    assert_eq!((cluster.owes(2), cluster.holds_the_bytes(2)), (1, false));
 
     cluster.kill(2);
     cluster.start(2, None);
     pass(30).await;
-    assert_eq!(cluster.owes(2), Some(1));
+    assert_eq!(cluster.owes(2), 1);
     cluster.kill(1);
     lattice_store::Disk::block_files(&*cluster.machines[1].disk).rename("away", &names[1]).unwrap();
     cluster.start(1, None);
     pass(60).await;
-    assert_eq!((cluster.owes(2), cluster.holds_the_bytes(2)), (Some(0), true));
+    assert_eq!((cluster.owes(2), cluster.holds_the_bytes(2)), (0, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,7 +151,7 @@ async fn nor_does_wiping_them_while_a_block_waits_for_its_parent() {
     for node in [1, 0, 2, 3] {
         cluster.wipe_and_start(node);
         pass(20).await;
-        assert_eq!(cluster.owes(node), Some(0));
+        assert_eq!(cluster.owes(node), 0);
     }
     cluster.accept_and_wait(&parent, 2).await;
     assert!((0..4).all(|node| cluster.holds_the_bytes(node)));
@@ -167,27 +166,28 @@ async fn a_wiped_node_gets_back_an_open_block_only_if_it_has_run_it() {
     for node in [1, 2, 0] {
         cluster.wipe_and_start(node);
         pass(20).await;
-        assert_eq!(cluster.owes(node), Some(0));
+        assert_eq!(cluster.owes(node), 0);
     }
-    cluster.accept_and_wait(&open, 1).await;
     assert_eq!([1, 2].map(|node| cluster.holds_the_bytes(node)), [true, false]);
+    cluster.accept_and_wait(&open, 1).await;
+    assert!((0..4).all(|node| cluster.holds_the_bytes(node)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn bytes_that_come_back_only_after_their_verdict_are_kept() {
     let mut cluster = Cluster::with_bytes_on_the_first(None).await;
     let open = with_data(block(1, UNRUN_UNITS, None));
-    cluster.log(open).await;
-    cluster.vouch(1, &open).await;
     cluster.wipe_and_start(0);
     pass(20).await;
+    cluster.log(open).await;
+    cluster.vouch(1, &open).await;
     cluster.wipe_and_start(1);
     pass(20).await;
     cluster.accept_and_wait(&open, 1).await;
-    assert_eq!(cluster.owes(1), Some(1));
+    assert_eq!(cluster.owes(1), 1);
     cluster.node(0).archive().blocks().write(&part(), &DATA.into()).unwrap();
     pass(150).await;
-    assert_eq!((cluster.owes(1), cluster.holds_the_bytes(1)), (Some(0), true));
+    assert_eq!((cluster.owes(1), cluster.holds_the_bytes(1)), (0, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,7 +200,7 @@ async fn a_promise_of_earlier_rules_outlasts_two_changes_and_a_wipe() {
     }
     cluster.wipe_and_start(1);
     pass(40).await;
-    assert_eq!((cluster.owes(1), cluster.holds_the_bytes(1)), (Some(0), true));
+    assert_eq!((cluster.owes(1), cluster.holds_the_bytes(1)), (0, true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -214,5 +214,5 @@ async fn a_longer_rule_calls_for_no_bytes_whose_time_was_over() {
     cluster.set(DataRules::default()).await;
     cluster.wipe_and_start(1);
     pass(40).await;
-    assert_eq!(cluster.owes(1), Some(0));
+    assert_eq!(cluster.owes(1), 0);
 }

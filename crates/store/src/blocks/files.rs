@@ -10,13 +10,11 @@ use std::{
     path::PathBuf,
 };
 
-/// Reads at most one byte more than it is told to expect, whatever has become of the file's name.
-pub type Opened = Box<dyn FnOnce(usize) -> io::Result<Bytes>>;
-
 /// A power cut may undo any change of a name since the last [`Self::sync_names`].
 pub trait BlockFiles: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
-    fn open(&self, name: &str) -> io::Result<Opened>;
+    /// At most one byte more than the `length` that is expected.
+    fn read(&self, name: &str, length: usize) -> io::Result<Bytes>;
     /// Makes the file, and syncs its bytes.
     fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()>;
     fn rename(&self, old: &str, new: &str) -> io::Result<()>;
@@ -25,7 +23,7 @@ pub trait BlockFiles: Send + Sync {
     fn sync_names(&self) -> io::Result<()>;
 }
 
-/// The folder is made with the first file, so a network without carried bytes has none.
+/// The folder is made with the first file.
 pub(crate) struct FolderFiles(pub PathBuf);
 
 impl BlockFiles for FolderFiles {
@@ -36,13 +34,10 @@ impl BlockFiles for FolderFiles {
         }
     }
 
-    fn open(&self, name: &str) -> io::Result<Opened> {
-        let file = File::open(self.0.join(name))?;
-        Ok(Box::new(|length| {
-            let mut bytes = Vec::with_capacity(length + 1);
-            file.take(length as u64 + 1).read_to_end(&mut bytes)?;
-            Ok(bytes.into())
-        }))
+    fn read(&self, name: &str, length: usize) -> io::Result<Bytes> {
+        let mut bytes = Vec::with_capacity(length + 1);
+        File::open(self.0.join(name))?.take(length as u64 + 1).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()> {
@@ -100,9 +95,8 @@ impl BlockFiles for MemoryFiles {
         Ok(self.0.lock().visible.keys().cloned().collect())
     }
 
-    fn open(&self, name: &str) -> io::Result<Opened> {
-        let bytes = self.0.lock().visible.get(name).cloned().ok_or(NotFound)?;
-        Ok(Box::new(|_| Ok(bytes)))
+    fn read(&self, name: &str, _: usize) -> io::Result<Bytes> {
+        Ok(self.0.lock().visible.get(name).cloned().ok_or(NotFound)?)
     }
 
     fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()> {

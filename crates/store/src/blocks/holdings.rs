@@ -1,8 +1,8 @@
 //! Which files the folder of blocks' bytes has, and when each may go. All times are log time.
 
-use super::Room;
+use super::{Outlook, Room};
 use lattice_protocol::Content;
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, ops::Bound};
 
 /// A shard's data or code. Shards share no file, so each pays for its own.
 pub type Part = (u16, Content);
@@ -25,13 +25,14 @@ pub struct BlockBytes {
 
 #[derive(Clone, Copy, Default)]
 struct Holding {
-    /// What verdicts have promised, in seconds.
-    kept_until_s: u64,
-    /// The same, as its file's name has it.
-    named_until_s: u64,
+    /// What verdicts have promised.
+    kept_until_us: u64,
+    /// The first review that saw it, or 0 if it was there at the opening.
+    known_us: Option<u64>,
+    /// Release 0.7.0 ended each name with a number.
+    ending: Option<u64>,
     state: State,
-    /// It is synced, and no read has failed since.
-    is_whole: bool,
+    health: Health,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -43,27 +44,38 @@ enum State {
     LeavingSince(u64),
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Health {
+    /// It is being put in place.
+    #[default]
+    Unsynced,
+    Sound,
+    /// Its last read has failed for a cause that may pass.
+    Unreadable,
+    Damaged,
+}
+
 #[derive(Default)]
 pub struct Holdings {
     parts: BTreeMap<Part, Holding>,
     /// By shard, the room of those that are not needed, and of all.
     loose: BTreeMap<u16, u64>,
     all: BTreeMap<u16, Room>,
-    misnamed: BTreeSet<Part>,
     drafts: u64,
+    pub damage_found: u64,
 }
 
-fn name_of(&(shard, Content { length, root }): &Part, until_s: u64) -> String {
-    format!("{shard}-{length}-{root}-{until_s}")
+fn name_of(&(shard, Content { length, root }): &Part, ending: Option<u64>) -> String {
+    format!("{shard}-{length}-{root}{}", ending.map(|it| format!("-{it}")).unwrap_or_default())
 }
 
-fn parse(name: &str) -> Option<(Part, u64)> {
-    let [shard, length, root, until_s] = name.split('-').collect::<Vec<_>>()[..] else {
-        return None;
-    };
+pub fn parse(name: &str) -> Option<(Part, Option<u64>)> {
+    let mut words = name.split('-');
+    let (shard, length, root) = (words.next()?, words.next()?, words.next()?);
     let content = Content { length: length.parse().ok()?, root: root.parse().ok()? };
-    let (part, until_s) = ((shard.parse().ok()?, content), until_s.parse().ok()?);
-    (name_of(&part, until_s) == name).then_some((part, until_s))
+    let (part, ending) =
+        ((shard.parse().ok()?, content), words.next().and_then(|it| it.parse().ok()));
+    (name_of(&part, ending) == name).then_some((part, ending))
 }
 
 fn count(all: &mut BTreeMap<u16, Room>, (shard, content): &Part) {
@@ -72,37 +84,34 @@ fn count(all: &mut BTreeMap<u16, Room>, (shard, content): &Part) {
 }
 
 impl Holding {
-    fn is_held(&self) -> bool {
-        self.is_whole && !matches!(self.state, State::LeavingSince(_))
+    fn is_on_the_disk(&self) -> bool {
+        matches!(self.health, Health::Sound | Health::Unreadable)
     }
 
-    fn is_unkept(&self) -> bool {
-        self.is_held() && self.kept_until_s == 0
+    fn is_held(&self) -> bool {
+        self.is_on_the_disk() && !matches!(self.state, State::LeavingSince(_))
+    }
+
+    /// Then it has not just come with a block that is on its way into the log.
+    fn is_old(&self) -> bool {
+        self.kept_until_us > 0 || self.known_us == Some(0)
     }
 }
 
 impl Holdings {
     /// For each file at a start. Returns the name of one that is of no use. It leaves others' files alone.
     pub fn find(&mut self, name: String) -> Option<String> {
-        let Some((part, until_s)) = parse(&name) else {
+        let Some((part, ending)) = parse(&name) else {
             return name.starts_with(DRAFT).then_some(name);
         };
-        let (kept_until_s, named_until_s, state) = (until_s, until_s, State::Needed);
-        let found = Holding { kept_until_s, named_until_s, state, is_whole: true };
-        match self.parts.get(&part).map(|other| other.named_until_s) {
-            Some(other_s) if other_s > until_s => Some(name),
-            other_s => {
-                if other_s.is_none() {
-                    count(&mut self.all, &part);
-                }
-                self.parts.insert(part, found);
-                other_s.map(|other_s| name_of(&part, other_s))
-            }
+        if self.parts.contains_key(&part) {
+            return Some(name);
         }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.parts.is_empty()
+        count(&mut self.all, &part);
+        let (state, health) = (State::Needed, Health::Sound);
+        self.parts
+            .insert(part, Holding { kept_until_us: 0, known_us: Some(0), ending, state, health });
+        None
     }
 
     pub fn has(&self, part: &Part) -> bool {
@@ -110,7 +119,7 @@ impl Holdings {
     }
 
     pub fn renew(&mut self, part: &Part) -> bool {
-        let holding = self.parts.get_mut(part).filter(|it| it.is_whole);
+        let holding = self.parts.get_mut(part).filter(|it| it.is_on_the_disk());
         holding
             .map(|it| it.state = if it.state == State::Needed { it.state } else { State::New })
             .is_some()
@@ -131,11 +140,24 @@ impl Holdings {
     }
 
     pub fn is_unkept(&self, part: &Part) -> bool {
-        self.parts.get(part).is_some_and(Holding::is_unkept)
+        self.parts.get(part).is_some_and(|it| it.is_on_the_disk() && it.kept_until_us == 0)
     }
 
-    pub fn unkept(&self) -> impl Iterator<Item = Part> {
-        self.parts.iter().filter(|(_, it)| it.is_unkept()).map(|(part, _)| *part)
+    pub fn health(&self, part: &Part) -> Option<Health> {
+        self.parts.get(part).map(|it| it.health)
+    }
+
+    pub fn unsound(&self) -> impl Iterator<Item = (Part, u64)> {
+        let is_unsound = |it: &Holding| matches!(it.health, Health::Unreadable | Health::Damaged);
+        let needed = self.parts.iter().filter(|(_, it)| it.state == State::Needed);
+        needed.filter(move |(_, it)| is_unsound(it)).map(|(part, it)| (*part, it.kept_until_us))
+    }
+
+    /// Those that are held, in order, from the one after `last`.
+    pub fn held_after(&self, last: Option<Part>) -> impl Iterator<Item = Part> {
+        let later =
+            self.parts.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.filter(|(_, it)| it.is_held()).map(|(part, _)| *part)
     }
 
     pub fn bytes(&self) -> BlockBytes {
@@ -147,7 +169,10 @@ impl Holdings {
     }
 
     pub fn name(&self, part: &Part) -> Option<String> {
-        self.parts.get(part).filter(|it| it.is_whole).map(|it| name_of(part, it.named_until_s))
+        self.parts
+            .get(part)
+            .filter(|it| it.health != Health::Unsynced)
+            .map(|it| name_of(part, it.ending))
     }
 
     pub fn draft_name(&mut self) -> String {
@@ -165,62 +190,54 @@ impl Holdings {
         if holding.state != State::Needed {
             holding.state = State::New;
         }
-        name_of(part, holding.named_until_s)
+        name_of(part, holding.ending)
     }
 
     pub fn note_written(&mut self, part: &Part) {
-        self.parts.entry(*part).and_modify(|it| it.is_whole = true);
+        self.parts.entry(*part).and_modify(|it| it.health = Health::Sound);
     }
 
-    pub fn note_damage(&mut self, part: &Part) {
-        self.parts.entry(*part).and_modify(|it| it.is_whole = false);
+    /// Returns whether that is news.
+    pub fn note_read(&mut self, part: &Part, health: Health) -> bool {
+        let Some(holding) = self.parts.get_mut(part) else { return false };
+        // A failure to read says nothing for a file that is known to be damaged.
+        let is_news = holding.health != health
+            && (holding.health, health) != (Health::Damaged, Health::Unreadable);
+        if is_news {
+            holding.health = health;
+            self.damage_found += u64::from(health == Health::Damaged);
+        }
+        is_news
     }
 
     pub fn keep(&mut self, part: &Part, until_us: u64) {
-        let until_s = until_us.div_ceil(1_000_000);
-        if let Some(holding) = self.parts.get_mut(part).filter(|it| it.kept_until_s < until_s) {
-            holding.kept_until_s = until_s;
-            self.misnamed.insert(*part);
-        }
+        self.parts.entry(*part).and_modify(|it| it.kept_until_us = until_us.max(it.kept_until_us));
     }
 
-    pub fn keep_all(&mut self, until_us: u64) {
-        Vec::from_iter(self.parts.keys().copied()).iter().for_each(|it| self.keep(it, until_us));
-    }
-
-    pub fn misnamed(&self) -> BTreeSet<Part> {
-        self.misnamed.clone()
-    }
-
-    /// Its file's name, and the one that it should have.
-    pub fn renaming(&self, part: &Part) -> Option<(String, String)> {
-        let holding = self.parts.get(part)?;
-        Some((name_of(part, holding.named_until_s), name_of(part, holding.kept_until_s)))
-    }
-
-    pub fn note_renamed(&mut self, part: &Part) {
-        self.misnamed.remove(part);
-        self.parts.entry(*part).and_modify(|it| it.named_until_s = it.kept_until_s);
-    }
-
-    /// Every verdict up to `now_us` must have been heard. Returns the parts that may go.
-    pub fn review(&mut self, now_us: u64, undecided: &BTreeSet<Part>) -> Vec<Part> {
-        let (mut due, now_s) = (Vec::new(), now_us / 1_000_000);
+    /// Returns the parts that may go.
+    pub fn review(&mut self, &Outlook { now_us, undecided, unread_us }: &Outlook) -> Vec<Part> {
+        let mut due = Vec::new();
         self.loose.clear();
-        for (part, Holding { state, kept_until_s, .. }) in &mut self.parts {
-            *state = match *state {
-                _ if now_s < *kept_until_s || undecided.contains(part) => State::Needed,
-                // Its time is over, and no block is on its way.
-                State::Needed if *kept_until_s > 0 => State::LeavingSince(now_us),
+        for (part, it) in &mut self.parts {
+            let may_be_kept = Some(*it.known_us.get_or_insert(now_us)) <= unread_us;
+            it.state = match it.state {
+                _ if now_us < it.kept_until_us || undecided.contains(part) => State::Needed,
+                waiting if may_be_kept => waiting,
+                State::Needed if it.is_old() => State::LeavingSince(now_us),
                 State::New | State::Needed => State::LooseSince(now_us),
                 State::LooseSince(us) if now_us > us + LOOSE_US => State::LeavingSince(now_us),
                 waiting => waiting,
             };
-            if matches!(*state, State::LeavingSince(us) if now_us > us + LEAVING_US) {
-                due.push(*part);
-            } else if matches!(*state, State::LooseSince(_))
-                || (*state != State::Needed && *kept_until_s == 0)
-            {
+            let is_loose = match it.state {
+                State::Needed => false,
+                State::LeavingSince(us) if now_us > us + LEAVING_US && !may_be_kept => {
+                    due.push(*part);
+                    false
+                }
+                State::LeavingSince(_) => !it.is_old(),
+                State::New | State::LooseSince(_) => true,
+            };
+            if is_loose {
                 *self.loose.entry(part.0).or_default() += part.1.room();
             }
         }
@@ -234,6 +251,6 @@ impl Holdings {
         self.parts.remove(part);
         let room = self.all.entry(part.0).or_default();
         *room = Room { bytes: room.bytes - part.1.room(), inodes: room.inodes - 1 };
-        Some(name_of(part, holding.named_until_s))
+        Some(name_of(part, holding.ending))
     }
 }

@@ -124,6 +124,13 @@ impl BlockFolder {
         }
     }
 
+    /// Whether a write of the part would find room now.
+    pub fn has_room_for(&self, (shard, content): &Part) -> bool {
+        let Room { bytes, inodes } = self.writes.lock().begun;
+        self.must_have_room(*shard, Room { bytes: bytes + content.room(), inodes: inodes + 1 })
+            .is_ok()
+    }
+
     fn must_have_room(&self, shard: u16, begun: Room) -> io::Result<()> {
         let Some(space) = self.space() else { return Ok(()) };
         let needed = begun.needs(self.holdings.lock().room_of(shard), &space);

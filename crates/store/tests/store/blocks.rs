@@ -1,9 +1,9 @@
 //! What the folder of blocks' bytes keeps, and what it frees.
 
-use crate::{NETWORK, open, verdict};
+use crate::{NETWORK, open};
 use bytes::Bytes;
-use lattice_protocol::{Block, Content, Decision, Extension, Manifest, Verdict};
-use lattice_store::{BlockFolder, Disk, FolderDisk, MemoryDisk, Outlook, Part};
+use lattice_protocol::{Content, Decision};
+use lattice_store::{BlockFolder, Disk, FolderDisk, MemoryDisk, Outlook, Part, Scrub};
 use std::sync::Arc;
 
 const KEPT_S: u64 = 1000;
@@ -14,8 +14,9 @@ struct Rig {
     folder: Arc<BlockFolder>,
     now_s: u64,
     open: Vec<Part>,
-    /// `None` for one that cannot be read.
-    verdicts: Vec<Option<Verdict>>,
+    /// What verdicts keep, and until when.
+    kept: Vec<(Part, u64)>,
+    unread_us: Option<u64>,
 }
 
 fn part(bytes: &'static str) -> Part {
@@ -26,32 +27,25 @@ impl Rig {
     fn holding(all: &[&'static str]) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         let folder = open(&disk).unwrap().archive.blocks().clone();
-        assert!(folder.skip_if_empty(0));
         all.iter().for_each(|&it| folder.write(&part(it), &it.into()).unwrap());
-        Self { disk, folder, now_s: 0, open: Vec::new(), verdicts: Vec::new() }
+        Self { disk, folder, now_s: 0, open: Vec::new(), kept: Vec::new(), unread_us: None }
     }
 
     fn decide(&mut self, data: &'static str, decision: Decision) {
-        let plain = verdict(self.verdicts.len() as u64 * 4);
-        let (salt, result) = <_>::default();
-        let block = Block { shard: 0, slot: plain.slot, units: 1, salt, result }.into();
-        let block = Manifest { data: Some(part(data).1), ..block };
-        let (digest, extension) = (block.reference().digest, Extension::stating(&block));
-        let closed_us = self.now_s * SECOND;
-        self.verdicts.push(Some(Verdict { digest, extension, decision, closed_us, ..plain }));
+        let until_us = (self.now_s + KEPT_S) * SECOND;
+        self.kept.extend((decision == Decision::Accept).then_some((part(data), until_us)));
     }
 
     fn run_until(&mut self, end_s: u64) {
         while self.now_s < end_s {
             self.now_s += 1;
-            let outlook = Outlook {
+            self.kept.iter().for_each(|(part, until_us)| self.folder.keep(part, *until_us));
+            let undecided = &self.open.iter().copied().collect();
+            self.folder.tend(&Outlook {
                 now_us: self.now_s * SECOND,
-                verdict_count: self.verdicts.len() as u64,
-                undecided: self.open.iter().copied().collect(),
-                kept_until_us: &|closed_us| closed_us + KEPT_S * SECOND,
-                verdict: &|sequence| self.verdicts[sequence as usize].clone(),
-            };
-            self.folder.tend(&outlook).unwrap();
+                undecided,
+                unread_us: self.unread_us,
+            });
         }
     }
 
@@ -65,8 +59,7 @@ impl Rig {
     }
 
     fn files(&self) -> Vec<String> {
-        let names = self.disk.block_files().list().unwrap();
-        names.into_iter().filter(|it| !it.starts_with("read-")).collect()
+        self.disk.block_files().list().unwrap()
     }
 }
 
@@ -124,13 +117,33 @@ fn a_verdict_that_came_while_the_node_was_down_keeps_the_bytes() {
 }
 
 #[test]
-fn a_verdict_that_cannot_be_read_keeps_everything_for_one_more_time() {
+fn a_verdict_that_cannot_be_read_keeps_all_that_was_there_before_it_and_nothing_later() {
     let mut rig = Rig::holding(&["unknown"]);
-    rig.verdicts.push(None);
+    rig.unread_us = Some(SECOND);
+    rig.run_until(5);
+    rig.folder.write(&part("later"), &"later".into()).unwrap();
     rig.run_until(KEPT_S);
-    assert!(rig.serves("unknown"));
+    assert!(rig.serves("unknown") && rig.files().len() == 1);
+    rig.unread_us = None;
     rig.run_until(KEPT_S + 130);
     assert_eq!(rig.files(), [""; 0]);
+}
+
+#[test]
+fn the_scrub_keeps_its_pace_and_finds_a_file_that_is_gone_at_once() {
+    let rig = Rig::holding(&[]);
+    for nth in 0..40 {
+        let bytes = Bytes::from(vec![nth; 1 << 20]);
+        rig.folder.write(&(0, Content::of(&bytes).unwrap()), &bytes).unwrap();
+    }
+    let (files, mut scrub) = (rig.disk.block_files(), Scrub::default());
+    rig.files().iter().for_each(|name| files.write(name, &"other".into()).unwrap());
+    files.remove(&rig.files()[39]).unwrap();
+    let found = [0, 2, 4, 7, 10].map(|now_s| {
+        scrub.go_on(&rig.folder, now_s * SECOND);
+        rig.folder.damage_found()
+    });
+    assert_eq!(found, [2, 10, 18, 30, 40]);
 }
 
 #[test]

@@ -1,0 +1,174 @@
+//! The one task that answers for the bytes that a node keeps. In each round it compares the log with the
+//! folder, checks a few files, and sets the fetching to what is lacking.
+
+use super::{
+    Keeping,
+    debts::{Debts, Promises},
+    restock::Restock,
+    share::{Gap, Lookout, Sight},
+};
+use crate::{Handle, Settled};
+use lattice_ledger::Ledger;
+use lattice_protocol::era_of;
+use lattice_store::{BlockFolder, Part, Scrub};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+/// Each round looks at every file's entry.
+const ROUNDS_APART: Duration = Duration::from_secs(2);
+/// A mark that is behind costs only some more fetching after a start.
+const MARKS_APART: Duration = Duration::from_secs(10);
+
+/// What a node owes of blocks' bytes, as of its last round.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Arrears {
+    /// At least 1 until they are counted.
+    pub files: u64,
+    /// Those of them that its peers say they lack too.
+    pub lost_files: u64,
+    /// Its folder was wiped or restored, and still lacks a file that may yet be had.
+    pub is_refilling: bool,
+    /// What is wrong with the files that it has.
+    pub fault: Option<String>,
+    /// In this era, nothing was owed for any block that was logged before this log time.
+    paid: (u64, u64),
+}
+
+impl Arrears {
+    /// Before the first round.
+    pub(crate) fn uncounted(node: &Handle) -> Self {
+        let may_owe = node.is_ready() && node.settled().ledger.may_keep_bytes();
+        let is_refilling = may_owe && node.archive().blocks().mark().is_none();
+        Self { files: may_owe.into(), is_refilling, ..Self::default() }
+    }
+
+    /// Whether the node needs nothing more of a leaver that knows this era, and has seen the log up to this time.
+    pub(crate) fn spare(&self, era: u64, time_us: u64) -> bool {
+        self.paid.0 >= era && self.paid.1 > time_us
+    }
+}
+
+/// The owner's end in the node's loop. The task ends with it.
+#[derive(Default)]
+pub(crate) struct Owner {
+    lookout: Option<Lookout>,
+    /// Those that are found before the node is ready wait here.
+    gaps: Vec<Gap>,
+    task: Option<(mpsc::UnboundedSender<Gap>, JoinSet<()>)>,
+}
+
+impl Owner {
+    /// Call it on every tick.
+    pub fn tend(&mut self, node: &Handle, now: Instant) {
+        let ledger = node.settled().ledger.clone();
+        let sight = Sight::of(&ledger);
+        let lookout = self.lookout.get_or_insert_with(|| Lookout::new(sight, now));
+        self.gaps.extend(lookout.look(sight, now));
+        if self.task.is_none() && node.is_ready() {
+            let (sender, gaps) = mpsc::unbounded_channel();
+            let mut task = JoinSet::new();
+            task.spawn(own(node.clone(), ledger, gaps));
+            self.task = Some((sender, task));
+        }
+        if let Some((sender, _)) = &self.task {
+            self.gaps.drain(..).for_each(|gap| _ = sender.send(gap));
+        }
+    }
+}
+
+/// `first` is the state at which the node has caught up.
+async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver<Gap>) {
+    let (keeping, folder) = (Keeping::of(node.archive()), node.archive().blocks());
+    let mut books = Books::open(&node, first);
+    let (mut restock, mut mark_due) = (Restock::new(node.clone()), Instant::now());
+    loop {
+        while let Ok(gap) = gaps.try_recv() {
+            books.debts.note(gap);
+        }
+        let settled = node.settled();
+        let (reader, ledger) = (node.clone(), settled.ledger.clone());
+        let is_idle = !ledger.may_keep_bytes() && folder.bytes().files == 0;
+        if is_idle {
+            books.debts.skip(&ledger);
+        } else {
+            let round = keeping.tend(move |folder| books.review(folder, &reader, &ledger));
+            let Some(reviewed) = restock.run_beside(round).await else { return };
+            books = reviewed;
+        }
+        let now = Instant::now();
+        restock.set_owed(&books.debts.owed, now);
+        let has_refilled = books.end_refill(|part| restock.is_lost(part, now));
+        if let Some(mark) = books.mark().filter(|_| has_refilled || (now >= mark_due && !is_idle)) {
+            restock.run_beside(keeping.tend(move |folder| folder.set_mark(Some(mark)))).await;
+            mark_due = now + MARKS_APART;
+        }
+        node.show_arrears(books.arrears(&settled, |part| restock.is_lost(part, now)));
+        restock.run_beside(sleep(ROUNDS_APART)).await;
+        // A node that is catching up does not know which blocks are open, and frees nothing.
+        while !node.is_ready() {
+            restock.run_beside(sleep(ROUNDS_APART)).await;
+        }
+    }
+}
+
+/// What a round takes to the disk's thread.
+struct Books {
+    debts: Debts,
+    scrub: Scrub,
+    fault: Option<String>,
+    /// While the node is refilling, the log time at which it came back.
+    refill_us: Option<u64>,
+}
+
+impl Books {
+    fn open(node: &Handle, ledger: Arc<Ledger>) -> Self {
+        let folder = node.archive().blocks();
+        // One that is ahead is another history's.
+        let mark = folder.mark().filter(|&it| it <= ledger.verdict_count());
+        let mut debts = Debts::new(node.validator());
+        debts.note(Gap::absence(mark.unwrap_or(0), &ledger));
+        let refill_us = mark.is_none().then(|| ledger.now_us());
+        Self { debts, scrub: Scrub::default(), fault: folder.fault(), refill_us }
+    }
+
+    fn review(mut self, folder: &BlockFolder, node: &Handle, ledger: &Ledger) -> Self {
+        self.scrub.go_on(folder, ledger.now_us());
+        let verdict = &|sequence| node.archive().get(sequence).ok().flatten();
+        self.debts.review(folder, &Promises { ledger, retention: &node.retention(), verdict });
+        Self { fault: folder.fault(), ..self }
+    }
+
+    /// Returns whether it has ended just now.
+    fn end_refill(&mut self, is_lost: impl Fn(&Part) -> bool) -> bool {
+        let is_over = |&mut back_us: &mut u64| {
+            let mut owed = self.debts.owed.iter();
+            self.debts.are_counted()
+                && owed.all(|(part, debt)| debt.place.logged_us > back_us || is_lost(part))
+        };
+        self.refill_us.take_if(is_over).is_some()
+    }
+
+    /// There is none while the node is refilling, so that a restart goes on with that.
+    fn mark(&self) -> Option<u64> {
+        (self.refill_us.is_none() && self.debts.are_counted()).then(|| self.debts.first_unpaid())
+    }
+
+    fn arrears(&self, settled: &Settled, is_lost: impl Fn(&Part) -> bool) -> Arrears {
+        let (owed, now_us) = (&self.debts.owed, settled.ledger.now_us());
+        let overdue = owed.iter().filter(|(_, debt)| debt.overdue_us <= now_us);
+        let known_us = if self.debts.are_counted() { now_us } else { 0 };
+        let paid_us = owed.values().map(|debt| debt.place.logged_us).fold(known_us, u64::min);
+        let era = settled.finality.as_ref().map_or(0, |it| era_of(it.header.view));
+        Arrears {
+            files: overdue.clone().count().max((!self.debts.are_counted()).into()) as u64,
+            lost_files: overdue.filter(|(part, _)| is_lost(part)).count() as u64,
+            is_refilling: self.refill_us.is_some(),
+            fault: self.fault.clone(),
+            paid: (era, paid_us),
+        }
+    }
+}
