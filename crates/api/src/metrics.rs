@@ -60,7 +60,7 @@ impl Default for Totals {
             slashes: counter("lattice_slashes_total", "Validators slashed, once a verdict."),
             lapses: counter(
                 "lattice_lapses_total",
-                "Blocks that lapsed without a verdict, since their data did not come.",
+                "Blocks that lapsed without a verdict, since their data or their answers did not come.",
             ),
             alarms: family("lattice_alarms_total", "Alarms raised.", &["kind"]),
             dispute_wait: histogram(

@@ -125,8 +125,8 @@ impl History {
         let Some(lapsed) = self.ledger().lapsed_block(shard, slot) else { return Ok(()) };
         let waited_s = (lapsed.lapsed_us - lapsed.logged_us) / 1_000_000;
         Err(ErrorCode::NotFound.because(format!(
-            "the block of shard {shard}, slot {slot} waited {waited_s} s for its data or an ancestor's, and has lapsed \
-             without a verdict; serve that data, and send the same block again"
+            "the block of shard {shard}, slot {slot} waited {waited_s} s for its data, its votes or an ancestor, and has lapsed \
+             without a verdict; send the same block again, with its bytes"
         )))
     }
 }

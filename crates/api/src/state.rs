@@ -431,7 +431,7 @@ impl Shared {
                 height,
                 shard = block.shard,
                 slot = block.slot,
-                "a block lapsed for lack of its data, or of an ancestor's"
+                "a block lapsed for lack of its data or of answers, or with an ancestor"
             );
         }
         for block in &effects.opened {

@@ -4,9 +4,9 @@
 //! that is forgotten stays closed. Its votes never come back. An acceptance relies on its voters to keep
 //! the block's bytes, and they delete those of a block that has lapsed.
 //!
-//! - **B9** A block *lapses* once it has been parked for 5 minutes in all, or in place of B7's
-//!   rejection. It gets no verdict, and raises the alarm `bad-producer`. Its slot takes no other
-//!   block, but the same one can be sent again.
+//! - **B9** A block *lapses* once it has been parked for 5 minutes in all, which raises the alarm
+//!   `bad-producer`. A block that lapses, by this rule or another, gets no verdict. Its slot takes no
+//!   other block, but the same one can be sent again.
 //!   - It then has its reports and held objections again, and no votes. Its new order is one of its
 //!     height's windows, so a lapse gives liars no further try.
 //!   - The ledger keeps 65,536 such blocks and reports. Beyond that, the shard that has

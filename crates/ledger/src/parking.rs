@@ -1,8 +1,10 @@
-//! Blocks that wait for their data (B8, B9).
+//! Blocks that wait for their data, or for answers (B7 to B9).
 //!
 //! Slow data and missing data look the same, so neither may lead to a verdict. A block that more
 //! validators lack than can lie is *parked*. One that has waited for long enough *lapses*.
 //!
+//! - **B7** A block without a class or a dispute lapses after 5 minutes with no new answer. That
+//!   raises the alarm `unchecked`, and says nothing of its producer.
 //! - **B8** A block without a class or a dispute is *parked* while over `f` lack its data, or while
 //!   that answer has B3's margin. So liars alone park nothing. It keeps its order and its votes,
 //!   and only a margin can give it a class. The time for which it was parked is no part of its age
@@ -10,8 +12,8 @@
 //!   had no vote for 28 s.
 
 use crate::{
-    AlarmKind, Effects, Lapsed, Ledger, OpenBlock, SECOND_US, Vote, class::ABANDONED_AFTER_US,
-    margins::is_said_by_the_honest, waits::long_silence_us,
+    AlarmKind, Effects, Lapsed, Ledger, OpenBlock, SECOND_US, Vote, margins::is_said_by_the_honest,
+    waits::long_silence_us,
 };
 use lattice_protocol::{BlockRef, Rules};
 
@@ -46,13 +48,12 @@ impl OpenBlock {
         self.logged_us + self.parked_for_us
     }
 
-    /// B9: when it lapses, as things stand. Answers do not put that off while it is parked, or liars who
+    /// B7, B9: when it lapses, as things stand. Answers do not put that off while it is parked, or liars who
     /// give them one by one could keep its place for a day.
     pub fn lapses_us(&self) -> Option<u64> {
         match self.parked_us {
             Some(since_us) => Some(since_us + LAPSES_AFTER_US.saturating_sub(self.parked_for_us)),
-            None => (self.may_lapse() && self.count_lacking() > 0)
-                .then_some(self.answered_us + ABANDONED_AFTER_US),
+            None => self.may_lapse().then_some(self.answered_us + LAPSES_AFTER_US),
         }
     }
 }
@@ -90,7 +91,19 @@ impl Ledger {
         }
     }
 
-    /// B9. A handover that waits for one of its reporters (G6) would wait anew each time that it came back.
+    /// B7, B9. Only more validators than can lie put the blame on a producer.
+    pub(crate) fn lapse_if_due(&mut self, block: &BlockRef, effects: &mut Effects) {
+        let open = &self.blocks[block];
+        if open.lapses_us().is_some_and(|at_us| self.now_us >= at_us) {
+            let alarm =
+                if open.is_parked() { AlarmKind::BadProducer } else { AlarmKind::Unchecked };
+            effects.deserted.extend((open.count_lacking() == 0).then_some(*block));
+            self.raise(alarm, Some(block.shard), effects);
+            self.lapse(block, effects);
+        }
+    }
+
+    /// A handover that waits for one of its reporters (G6) would wait anew each time that it came back.
     pub(crate) fn lapse(&mut self, block: &BlockRef, effects: &mut Effects) {
         let open = self.blocks.remove(block);
         let lapsed = Lapsed::of(&open, self.now_us);
@@ -107,6 +120,5 @@ impl Ledger {
     ) {
         self.blocks.note_lapse(block, kept);
         effects.lapsed.push(*block);
-        self.raise(AlarmKind::BadProducer, Some(block.shard), effects);
     }
 }

@@ -7,8 +7,8 @@
 //! who do the same.
 //!
 //! - **D4** Censoring leaders can make anyone look dead in the log. So before a validator votes for
-//!   a batch that rejects a disputed block which is not discredited, or finds a block bad or
-//!   `unchecked` for want of votes, it asks up to 164 of those who have not reported, at random. If
+//!   a batch that rejects a disputed block which is not discredited, or finds a block bad or lets
+//!   it lapse for want of votes, it asks up to 164 of those who have not reported, at random. If
 //!   one shows a `valid` answer that was left out, it refuses the batch and offers that answer to
 //!   the next leaders. It also shows it to 32 other voters, who do the same. It refuses at most 12
 //!   batches for one block and height. By arithmetic, all voters miss a lone such answer less than

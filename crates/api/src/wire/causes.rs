@@ -20,7 +20,7 @@ pub fn alarm_cause(kind: AlarmKind) -> &'static str {
         AlarmKind::BadProducer => {
             "The shard's producer sent a block that validators would not back or could not run, or whose data did not come."
         }
-        AlarmKind::Unchecked => "The block had no new answer for five minutes.",
+        AlarmKind::Unchecked => "A block had no new answer for five minutes.",
     }
 }
 

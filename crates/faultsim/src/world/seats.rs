@@ -184,7 +184,7 @@ impl World<'_> {
         let passed = ledger.scheduled().iter().flat_map(|it| &it.motion.changes);
         hindered.chain(passed.filter_map(Change::retires_keys)).any(|leaver| {
             let binds = |it: &OpenBlock| it.has_reported(leaver) || it.held.contains_key(&leaver);
-            ledger.open_blocks().any(|it| it.lapses_us().is_some() && binds(it))
+            ledger.open_blocks().any(|it| it.may_lapse() && it.count_lacking() > 0 && binds(it))
         })
     }
 

@@ -14,11 +14,14 @@ fn a_slot_takes_one_block_even_after_it_is_forgotten() {
     );
     assert_eq!(net.log_one(report(0, rival.reference(), valid(1))), Refusal::OtherBlock.into());
 
-    net.wait(300);
+    let accept = |net: &mut Net, slot| {
+        net.read_all(&Vec::from_iter(0..9), block(0, slot).reference(), valid(1));
+    };
+    accept(&mut net, 0);
     assert_eq!(net.log_one(entry(0)), Admissibility::Repeat);
     for slot in 1..200 {
         assert_eq!(net.log_one(entry(slot)), Admissibility::Admissible);
-        net.wait(300);
+        accept(&mut net, slot);
     }
     assert_eq!(net.log_one(entry(0)), Refusal::SlotTooOld(200).into());
     assert_eq!(net.log_one(report(0, block(0, 0).reference(), valid(1))), Admissibility::Late);

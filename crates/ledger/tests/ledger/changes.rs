@@ -465,8 +465,10 @@ fn a_key_that_scatters_blocks_runs_out_of_slots_and_the_next_is_told_of_free_one
     let mut net = Net::new(4, 1, 1);
     let log = |net: &mut Net, slot| {
         let admissibility = net.log_one(Entry::Block(signed(block(0, slot))));
-        // The block is given up as unchecked, which frees its place.
-        net.ledger.apply(net.ledger.now_us() + 3600 * SECOND, first(Digest::default()), &[], &[]);
+        // The block is accepted, which frees its place.
+        let all = net.ledger.seats().ids();
+        let votes = Vec::from_iter(all.map(|id| read(id, block(0, slot).reference(), valid(1))));
+        net.after(3600 * SECOND, &votes);
         admissibility
     };
     let mut slots = (0..).map(u32::reverse_bits);

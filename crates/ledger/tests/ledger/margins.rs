@@ -369,18 +369,40 @@ fn an_old_bad_block_is_disputed_only_if_plain_vouches_backed_it_and_someone_obje
 }
 
 #[test]
-fn no_clock_rejects_a_block_that_makes_progress() {
+fn no_clock_rejects_a_block_and_one_that_no_one_answers_lapses_without_blame() {
     let mut net = Net::new(30, 3, 5);
-    let [block, abandoned] = [net.submit(), net.submit()];
-    let mut verdicts = Vec::new();
-    for validator in net.checkers(block) {
-        verdicts.extend(net.after(299 * SECOND, &[report(validator, block, valid(400))]).verdicts);
+    let [moving, abandoned] = [net.submit(), net.submit()];
+    let (mut verdicts, mut lapsed) = (Vec::new(), Vec::new());
+    for validator in net.checkers(moving) {
+        let effects = net.after(299 * SECOND, &[report(validator, moving, valid(400))]);
+        verdicts.extend(effects.verdicts);
+        lapsed.extend(effects.lapsed);
     }
     let ends = verdicts.iter().map(|verdict| (verdict.block(), verdict.reason, verdict.alarm));
-    let unchecked = (abandoned, Some(Reason::Unchecked), Some(Alarm::Unchecked));
-    assert!(ends.eq([unchecked, (block, None, None)]));
+    assert_eq!((Vec::from_iter(ends), lapsed), (vec![(moving, None, None)], vec![abandoned]));
     let is_raised = |kind| net.ledger.alarms().iter().any(|alarm| alarm.kind == kind);
     assert!(is_raised(AlarmKind::Unchecked) && is_raised(AlarmKind::Overloaded));
+    assert!(!is_raised(AlarmKind::BadProducer));
+
+    net.log(&[Entry::Block(signed(block(abandoned.shard, abandoned.slot)))]);
+    assert_eq!(net.open(abandoned).backing_margin, 3, "its shard is in doubt");
+    let verdicts = net.read_all(&net.order(abandoned), abandoned, valid(400)).verdicts;
+    assert_eq!((verdicts[0].block(), verdicts[0].reason), (abandoned, None));
+}
+
+#[test]
+fn a_three_way_split_lapses_and_is_accepted_when_it_is_sent_again() {
+    let mut net = Net::new(900, 3, 30);
+    let (split, silent) = deadlocked(&mut net);
+    let lapse = (0..13).map(|_| {
+        net.greet([silent[0]]);
+        net.wait(25)
+    });
+    let effects = Vec::from_iter(lapse);
+    assert!(effects.iter().all(|it| it.verdicts.is_empty()));
+    assert!(effects.iter().any(|it| it.lapsed == [split]));
+    net.log(&[Entry::Block(signed(block(split.shard, split.slot)))]);
+    assert_eq!(net.read_all(&net.order(split), split, valid(400)).accepted.len(), 1);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use crate::{harness::*, planned::Planned};
 use lattice_ledger::{AlarmKind, OWN_PLACES, SPARE_PLACES, max_signatures};
 use lattice_planner::{BatchRoom, Pool, Span};
 use lattice_protocol::*;
+use std::collections::BTreeSet;
 
 /// Increasing, far apart, with a stray high one, decreasing, and scattered.
 const NUMBERINGS: [fn(u32) -> u32; 5] = [
@@ -361,4 +362,62 @@ fn heights_that_are_slow_whatever_they_hold_do_not_shut_the_door() {
         let (a_second, ..) = carried(offered, empty_us);
         assert!(a_second + 1 >= offered, "{a_second} of {offered} on heights of {empty_us}");
     }
+}
+
+/// Four validators, and 1,024 shards that each have two blocks waiting.
+struct Crowd {
+    net: Planned,
+    open: Vec<BlockRef>,
+}
+
+impl Crowd {
+    fn new() -> Self {
+        Self { net: Planned::under(Rules { shards: 1024, ..rules(4, 1, 2) }), open: Vec::new() }
+    }
+
+    /// One height, whose leader holds every shard's next blocks.
+    fn log_next(&mut self) -> Vec<BlockRef> {
+        let (mut pool, Planned { net, planner }) = (Pool::default(), &self.net);
+        let now_us = net.ledger.now_us();
+        for peer in 0..2 {
+            let slot = (now_us / 1000) as u32 + u32::from(peer);
+            let blocks = (0..1024).map(|shard| (signed(block(shard, slot)), SECOND));
+            pool.add_waiting(peer, blocks.collect(), now_us);
+        }
+        let entries = pool.select(&net.ledger, planner, BatchRoom::of(6000), |_, _| true).entries;
+        let logged = Vec::from_iter(entries.iter().filter_map(|it| Some(it.block()?.reference())));
+        self.net.log(entries);
+        self.open.extend(&logged);
+        logged
+    }
+
+    fn accept_all(&mut self, time_ms: u64) {
+        let votes = |block| (0..4).map(move |id| read(id, block, valid(time_ms)));
+        self.net.log(self.open.drain(..).flat_map(votes));
+    }
+}
+
+/// Each block may take three of the four lanes a second, and those fall silent.
+#[test]
+fn however_many_shards_wait_the_log_holds_only_work_that_the_lanes_can_do_before_it_lapses() {
+    for (usual_ms, most) in [(800, 105), (1, 320)] {
+        let mut crowd = Crowd::new();
+        for _ in 0..10 {
+            crowd.log_next();
+            crowd.accept_all(usual_ms);
+        }
+        (0..80).for_each(|_| drop(crowd.log_next()));
+        assert!((80..=most).contains(&crowd.open.len()), "{} are open", crowd.open.len());
+    }
+}
+
+#[test]
+fn shards_that_are_too_many_for_a_place_each_get_theirs_in_turn() {
+    let (mut crowd, mut served) = (Crowd::new(), BTreeSet::new());
+    for _ in 0..13 {
+        served.extend(crowd.log_next().iter().map(|block| block.shard));
+        crowd.accept_all(800);
+        crowd.net.wait(10);
+    }
+    assert_eq!(served.len(), 1024);
 }

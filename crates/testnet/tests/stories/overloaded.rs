@@ -1,10 +1,10 @@
 //! What lanes that cannot carry their work cost, beyond time for all.
 
-use lattice_protocol::Alarm;
+use lattice_protocol::{Alarm, Decision};
 use lattice_testnet::{
     plan::{Plan, Truth},
     scenario::Scenario,
-    sim::{Timing, simulate},
+    sim::{Timing, simulate, simulate_with},
     summary::Summary,
 };
 use std::time::Duration;
@@ -55,4 +55,17 @@ fn known_issue_k48_starved_lanes_lose_no_good_block_to_a_false_objection() {
         let has_run_out = records.verdicts.iter().any(|it| it.alarm == Some(Alarm::NoQuorum));
         assert!(!has_run_out, "a good block ran out of its window\n{summary}");
     }
+}
+
+/// Each shard sends two blocks, which take the lanes nine minutes in all.
+#[test]
+fn a_burst_from_hundreds_of_shards_waits_at_the_door_and_none_of_it_lapses() {
+    let text = "duration = '12s'
+        network = { validators = 4, shards = 512, backers = 1, checkers = 2 }
+        traffic.work = '660ms'";
+    let (plan, mut lapsed) = (Plan::new(Scenario::parse(text).unwrap()), 0);
+    let records =
+        simulate_with(plan, Timing::default(), |_, _| {}, |_, it| lapsed += it.lapsed.len());
+    let accepted = records.verdicts.iter().filter(|it| it.decision == Decision::Accept);
+    assert_eq!((accepted.count(), lapsed), (1024, 0));
 }
