@@ -369,8 +369,10 @@ async fn follow(
         // A block gets that answer until it has a class, whatever keeps it.
         if matches!(receipt.waits_for, Some(WaitsFor::Data | WaitsFor::Parent))
             && !has_told.get()
-            && let Ok(Progress { waits_for: Some(_), summary, .. }) =
-                client.progress(shard, slot).await
+            && let Ok(
+                Progress { waits_for: Some(_), summary, .. }
+                | Progress { stuck: true, summary, .. },
+            ) = client.progress(shard, slot).await
         {
             tell!("{summary}");
             has_told.set(true);

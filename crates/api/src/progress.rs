@@ -57,7 +57,8 @@ fn tally(rules: &Rules, open: &OpenBlock) -> Tally {
     let read = Tally::of(rules, open.readings.values().copied(), passes);
     Tally {
         unable: open.count_votes(|vote| vote == Vote::Unable),
-        no_data: open.count_lacking(),
+        no_data: open.count_lacking() - open.count_stuck(),
+        stuck: open.count_stuck(),
         ..read
     }
 }
@@ -95,21 +96,42 @@ fn lacking(open: &OpenBlock) -> Vec<ValidatorId> {
     open.order.seats.ids().filter(|&id| open.vote(id) == Vote::Lacking).collect()
 }
 
-/// A sentence, or nothing.
+/// Sentences, or nothing.
 fn of_those_lacking(open: &OpenBlock) -> String {
-    match open.count_lacking() {
+    let unreached = match open.count_lacking() - open.count_stuck() {
         0 => String::new(),
         count => format!(" Its data has yet to reach {count}."),
+    };
+    match open.count_stuck() {
+        0 => unreached,
+        count => format!("{unreached} Trouble with the executor keeps {count} from running it."),
     }
+}
+
+fn stuck(ledger: &Ledger, open: &OpenBlock) -> Need {
+    let summary = format!(
+        "It cannot be run, and sending it again will not help.{} Their logs say why, and they keep \
+         trying. Unless that is mended, it lapses in {} s without a verdict.",
+        of_those_lacking(open),
+        seconds_left(ledger, open.lapses_us().unwrap_or_default())
+    );
+    Need { awaits: lacking(open), summary, ..undisputed(ledger, open) }
 }
 
 fn parked(ledger: &Ledger, open: &OpenBlock) -> Need {
     let (need, awaits) = (undisputed(ledger, open), lacking(open));
+    let advice = match open.block.contents().next() {
+        Some(_) => "Check that its producer serves it.",
+        None => {
+            "It names no bytes, so their executors return errors: the chain has not brought its data, \
+             or the executor is faulty. Their logs say which."
+        }
+    };
     let code =
         if open.block.code.is_some() { ", or for its code to come or be prepared" } else { "" };
     let summary = format!(
-        "It waits for its data{code}: {} Check that \
-         its producer serves it. Otherwise it lapses in {} s without a verdict, and can be sent again.",
+        "It waits for its data{code}: {} {advice} \
+         Otherwise it lapses in {} s without a verdict, and can be sent again.",
         match awaits.len() {
             1 => "1 validator says that it cannot get it, and keeps trying.".into(),
             count => format!("{count} validators say that they cannot get it, and keep trying."),
@@ -231,6 +253,7 @@ fn timeline(pauses: &Pauses, logged_us: u64, later: &[(Milestone, Option<u64>)])
 /// `stale_us` is the real time since the ledger's height became final.
 pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64) -> Progress {
     let Need { step, has, needs, awaits, summary } = match &open.phase {
+        _ if open.is_stuck() => stuck(ledger, open),
         _ if open.waits_for_data() => parked(ledger, open),
         _ if open.awaits_parent() => Need {
             step: Step::Disputed,
@@ -254,6 +277,7 @@ pub fn of_open(ledger: &Ledger, open: &OpenBlock, pauses: &Pauses, stale_us: u64
         digest: open.reference.digest,
         step,
         waits_for: WaitsFor::of(open),
+        stuck: open.is_stuck(),
         summary,
         age_us: pauses.between(open.logged_us, ledger.now_us()) + stale_us,
         unlogged_us: None,
@@ -287,6 +311,7 @@ pub fn of_waiting(
         digest: reference.digest,
         step: Step::Checking,
         waits_for: Some(WaitsFor::Parent),
+        stuck: false,
         summary: waiting_summary(ledger, reference),
         age_us: pauses.between(logged_us, ledger.now_us()),
         unlogged_us: None,
@@ -343,6 +368,7 @@ pub fn of_verdict(verdict: &Verdict, trace: Option<Trace>, pauses: &Pauses) -> P
         digest: verdict.digest,
         step: Step::Final,
         waits_for: None,
+        stuck: false,
         summary: verdict_cause(verdict).into(),
         age_us: pauses.between(verdict.logged_us, verdict.closed_us),
         unlogged_us: None,

@@ -450,6 +450,25 @@ async fn a_block_that_waits_for_its_data_is_shown_so() {
 }
 
 #[tokio::test]
+async fn a_block_on_which_validators_are_stuck_does_not_pose_as_waiting_for_data() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    for (cause, said) in
+        [(PassCause::NoData, "waiting for data"), (PassCause::Stuck, "cannot be run")]
+    {
+        for id in [0, 1] {
+            eventually(async || network.client(id).progress(0, 1).await.ok()).await;
+            network.members[usize::from(id)].lane.send(Output::Pass(block, cause)).await.unwrap();
+        }
+        eventually(async || network.page("/blocks/0/1").await.contains(said).then_some(())).await;
+    }
+    let said = ["keeps 2 from running it", "it lapses in"];
+    assert_says(&network.page("/blocks/0/1").await, &said, &["rejected", "for data", "its data"]);
+    let progress = network.client(0).progress(0, 1).await.unwrap();
+    assert_eq!((progress.stuck, progress.waits_for), (true, None));
+}
+
+#[tokio::test]
 async fn a_block_that_cannot_be_run_is_not_shown_as_a_bad_one() {
     let network = Network::ready().await;
     let block = network.open(1).await;

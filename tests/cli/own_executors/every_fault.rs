@@ -132,13 +132,13 @@ impl Network {
         self.ask(slot % 4, &format!("submit --key s{shard}.key {block} {flags}"))
     }
 
-    /// The block is seen to wait for its data, and gets no verdict.
+    /// The block is seen to be stuck, and gets no verdict.
     fn assert_parks(&self, shard: u16, slot: u32, kind: u8) {
         let output = self.submit(shard, slot, kind, "--timeout 45s");
         assert_eq!(output.status.code(), Some(3), "{shard}/{slot}: {output:?}");
         let account = self.ask(slot % 4, &format!("explain {shard}/{slot}"));
         assert!(
-            String::from_utf8_lossy(&account.stdout).contains("waiting for data"),
+            String::from_utf8_lossy(&account.stdout).contains("It cannot be run"),
             "{account:?}"
         );
     }

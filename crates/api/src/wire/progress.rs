@@ -65,6 +65,10 @@ pub struct Progress {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub waits_for: Option<WaitsFor>,
+    /// Absent unless true: validators have its bytes, and trouble with their executors keeps them from running it. It
+    /// lapses unless that is mended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stuck: bool,
     /// What it waits for, or how it ended, in sentences for people.
     pub summary: String,
     /// The real time from its logging until now, or until its verdict.
@@ -109,6 +113,7 @@ impl Progress {
     /// Its step in a few words for people.
     pub fn standing(&self) -> String {
         match self.waits_for {
+            None if self.stuck => "stuck".into(),
             None => super::word(&self.step),
             Some(WaitsFor::Parent) => "waiting for its parent".into(),
             Some(_) => "waiting for data".into(),

@@ -282,7 +282,7 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
             deadline_us: open.dispute().map(|dispute| dispute.deadline_us),
             report_count: open.evidence.len(),
             vote_count: open.count_votes(Vote::is_cast),
-            lacking_count: open.count_lacking(),
+            lacking_count: open.count_lacking() - open.count_stuck(),
             waits_for: super::WaitsFor::of(open),
         }
     }
@@ -290,7 +290,8 @@ impl From<&lattice_ledger::OpenBlock> for OpenBlock {
 
 impl super::WaitsFor {
     pub(crate) fn of(open: &lattice_ledger::OpenBlock) -> Option<Self> {
-        open.waits_for_data().then_some(Self::Data).or(open.awaits_parent().then_some(Self::Parent))
+        let lacks_data = open.waits_for_data() && !open.is_stuck();
+        lacks_data.then_some(Self::Data).or(open.awaits_parent().then_some(Self::Parent))
     }
 }
 

@@ -24,6 +24,9 @@ pub struct Tally {
     pub unable: usize,
     /// They wait or waited for its data.
     pub no_data: usize,
+    /// They have its bytes, and wait or waited for trouble with their executors to end.
+    #[serde(default)]
+    pub stuck: usize,
     /// Of the estimates that were logged, or null without any. An unfinished run counts as far as it
     /// had got. Of two in the middle, it is the longer.
     #[serde(with = "exact")]
@@ -65,6 +68,7 @@ impl fmt::Display for Tally {
             (self.invalid, "invalid"),
             (self.unable, "unable to run it"),
             (self.no_data, "without its data"),
+            (self.stuck, "stuck"),
         ];
         let given = kinds.iter().filter(|(count, _)| *count > 0);
         let given = Vec::from_iter(given.map(|(count, kind)| format!("{count} {kind}")));

@@ -8,7 +8,7 @@ use lattice_execution::{Fault, Loss, Output, Runner};
 use lattice_planner::{Duty, DutyKind::*, Priority};
 use lattice_protocol::{
     Block, Decision,
-    PassCause::{NoData, Unavailable},
+    PassCause::{NoData, Stuck, Unavailable},
 };
 
 #[test]
@@ -344,7 +344,7 @@ fn a_test_block_that_ends_every_worker_is_tried_with_back_off() {
     bench.script().is_outdated = true;
     bench.script().dies_in_tests = true;
     let said = bench.wait(40 * SECOND, &[duty]);
-    assert!(!said.is_empty() && said.iter().all(|&it| it == Output::Pass(duty.reference, NoData)));
+    assert!(!said.is_empty() && said.iter().all(|&it| it == Output::Pass(duty.reference, Stuck)));
     assert!(bench.script().tests < 30);
 }
 

@@ -191,9 +191,16 @@ impl Validator {
 
     fn assert_valid_after_a_rest(&mut self, duty: Duty) {
         let answers = std::iter::repeat_with(|| self.next(&[duty], 1));
-        let is_lack = |it: &Output| *it == Output::Pass(duty.reference, PassCause::NoData);
-        let answer = answers.take(9).find(|it| !is_lack(it));
+        let answer = answers.take(9).find(|it| !is_no_vote(it));
         assert!(answer.is_some_and(|it| is_valid(it, duty)), "{answer:?}");
+    }
+
+    /// Until its first try has failed, it may only seem to wait for its code.
+    fn assert_stuck(&mut self, duty: Duty, pace: u64) {
+        let lack = Output::Pass(duty.reference, PassCause::NoData);
+        let answers = std::iter::repeat_with(|| self.next(&[duty], pace));
+        let stuck = Output::Pass(duty.reference, PassCause::Stuck);
+        assert_eq!(answers.take(99).find(|&it| it != lack), Some(stuck));
     }
 
     fn assert_unable_once_overdue(&mut self, duty: Duty) {
@@ -209,6 +216,10 @@ impl Validator {
         assert!(crate::eventually(|| list().filter(is_written).count() == count));
         list().map(|file| file.path()).collect()
     }
+}
+
+fn is_no_vote(output: &Output) -> bool {
+    matches!(output, Output::Pass(_, PassCause::NoData | PassCause::Stuck))
 }
 
 /// In far less time than any code here takes to prepare.
@@ -319,10 +330,7 @@ pub fn a_preparer_that_sleeps_or_is_stopped_is_tried_again_and_never_counts_agai
         // Time for three tries.
         let began = Instant::now();
         while began.elapsed() < Duration::from_secs(7) {
-            assert_eq!(
-                validator.next(&[duty], 20),
-                Output::Pass(duty.reference, PassCause::NoData)
-            );
+            validator.assert_stuck(duty, 20);
         }
         fs::remove_file(stall).unwrap();
         validator.assert_valid_after_a_rest(duty);
@@ -442,14 +450,14 @@ pub fn a_forbidden_act_counts_against_no_block() {
     validator.supply.give("trespass");
     let duty = with_data(validator.duty(0, 1, "code"), b"trespass");
     while validator.now_us < 90 * SECOND_US {
-        assert_eq!(validator.next(&[duty], 20), Output::Pass(duty.reference, PassCause::NoData));
+        validator.assert_stuck(duty, 20);
     }
 }
 
 pub fn a_preparer_is_confined() {
     let mut validator = Validator::new();
     let duty = validator.duty(0, 0, "writing");
-    assert_eq!(validator.next(&[duty], 4), Output::Pass(duty.reference, PassCause::NoData));
+    validator.assert_stuck(duty, 4);
     assert!(!validator.home.path().join("escaped").exists());
 }
 

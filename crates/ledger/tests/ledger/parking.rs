@@ -43,6 +43,22 @@ fn life_s(verdict: &Verdict) -> u64 {
 }
 
 #[test]
+fn the_stuck_count_as_lacking_and_each_says_so_once() {
+    let mut net = Net::new(4, 1, 3);
+    let block = net.submit();
+    let stuck = |validator| Entry::Pass(signed(Pass { validator, block, cause: PassCause::Stuck }));
+    net.log(&[lacks(0, block), stuck(1)]);
+    assert!(net.open(block).is_parked() && !net.open(block).is_stuck());
+    net.log(&[stuck(0)]);
+    assert!(net.open(block).is_stuck());
+    for again in [stuck(0), stuck(1), lacks(1, block)] {
+        assert_eq!(net.log_one(again), Admissibility::Repeat);
+    }
+    assert_waits(&mut net, 200);
+    assert_eq!(all_read(&mut net, 0..4, block, valid(400)).verdicts[0].decision, Decision::Accept);
+}
+
+#[test]
 fn data_that_comes_minutes_late_costs_no_verdict_even_beside_a_false_objection() {
     let mut net = Net::new(900, 3, 30);
     let block = net.submit();

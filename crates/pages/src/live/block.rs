@@ -93,8 +93,11 @@ fn open(ledger: &Ledger, title: Markup, block: &OpenBlock, progress: &Progress) 
         ("Reports so far", block.evidence.len().to_string()),
         ("In the log for", duration(progress.age_us)),
     ];
-    let lacking = Some(block.count_lacking()).filter(|&count| count > 0);
-    facts.extend(lacking.map(|count| ("Waiting for its data", count.to_string())));
+    let stuck = block.count_stuck();
+    for (name, count) in [("Waiting for its data", block.count_lacking() - stuck), ("Stuck", stuck)]
+    {
+        facts.extend((count > 0).then(|| (name, count.to_string())));
+    }
     facts.extend(progress.unlogged_us.map(|us| ("Wait before logging", duration(us))));
     html! {
         section {
