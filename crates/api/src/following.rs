@@ -90,10 +90,30 @@ pub struct Testimony {
     pub handovers: Vec<Handover>,
     /// Of the era that the handovers lead to.
     pub finality: Option<Finality>,
+    /// How that era ended, where its handover is too long to be sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Ending>,
     /// Proof that the node's history was given up, as `courier/letter.rs` in `lattice-node` has it. It comes alone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub continued: Option<Continuation>,
+}
+
+/// A handover without its changes. It proves that its era has ended, but not who has the seats now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Ending {
+    pub head: Handover,
+    /// The digest of the changes that are left out.
+    #[schema(value_type = String)]
+    pub changes: Digest,
+}
+
+impl From<Handover> for Ending {
+    fn from(handover: Handover) -> Self {
+        let changes = Change::digest_of(&handover.changes);
+        Self { head: Handover { changes: Vec::new(), ..handover }, changes }
+    }
 }
 
 impl Testimony {
@@ -110,12 +130,12 @@ impl Testimony {
         Self {
             handovers,
             finality: finality.filter(|it| era_of(it.header.view) <= reached),
-            continued: None,
+            ..Self::default()
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.handovers.is_empty() && self.finality.is_none()
+        self.handovers.is_empty() && self.finality.is_none() && self.ending.is_none()
     }
 
     /// What it proves beyond `committee` and `known_view`, up to its first false part, and the
@@ -149,6 +169,10 @@ impl Testimony {
         let finality = self.finality.filter(|finality| is_new(finality.header.view));
         finality.iter().try_for_each(|it| it.verify(committee))?;
         news.finality = finality;
+        let ending = self.ending.filter(|it| is_new(it.head.header.view));
+        ending.iter().try_for_each(|it| it.head.verify_head(committee, it.changes))?;
+        // Padding could make it too long to pass on.
+        news.ending = ending.map(|it| Ending { head: Ending::from(it.head).head, ..it });
         Ok(())
     }
 }

@@ -228,7 +228,7 @@ impl Proved {
         Ok(Testimony {
             handovers,
             finality: self.finality.clone().filter(|_| is_reached),
-            continued: None,
+            ..Testimony::default()
         })
     }
 

@@ -6,7 +6,7 @@ pub const HEAD_BYTES: usize = 16 << 10;
 pub const BODY_BYTES: usize = 4 << 10;
 /// Holds the largest motion, however it is laid out.
 pub const MOTION_BYTES: usize = 32 << 10;
-/// Holds a handover that gives a third of the largest network new keys.
+/// A longer handover is shown without its changes.
 pub const TESTIMONY_BYTES: usize = 256 << 10;
 
 /// For a request's head, counted from the previous answer, so it closes idle connections too.

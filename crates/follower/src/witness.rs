@@ -42,7 +42,8 @@ struct Heard {
 
 impl Heard {
     fn header(&self) -> Header {
-        let finalized = self.proof.finality.as_ref().map(|it| it.header);
+        let ended = self.proof.ending.as_ref().map(|it| it.head.header);
+        let finalized = ended.or(self.proof.finality.as_ref().map(|it| it.header));
         finalized.or(self.proof.handovers.last().map(|it| it.header)).unwrap_or_default()
     }
 
@@ -56,7 +57,13 @@ impl Heard {
 
     /// For a node that has the first `known` handovers.
     fn testimony(&self, held: &Held, known: u64) -> Testimony {
-        Testimony::within(TESTIMONY_BYTES, known, self.handovers(held, known), self.newest(held))
+        let handovers = self.handovers(held, known);
+        let part = Testimony::within(TESTIMONY_BYTES, known, handovers, self.newest(held));
+        let reached = known.saturating_add(part.handovers.len() as u64);
+        Testimony {
+            ending: self.proof.ending.clone().filter(|it| it.head.era() == reached),
+            ..part
+        }
     }
 
     fn newest(&self, held: &Held) -> Option<Finality> {
@@ -91,7 +98,7 @@ impl Hearsay {
             let earlier = heard.proof.handovers.iter().filter(|it| it.era() >= own.era());
             let handovers = earlier.cloned().chain(news.handovers).collect();
             let continued = heard.proof.continued.clone();
-            let proof = Testimony { handovers, finality: news.finality, continued };
+            let proof = Testimony { handovers, continued, ..news };
             *self.heard.lock() = Arc::new(Heard { proof, committee: Some(committee) });
         }
         receipt
@@ -130,7 +137,7 @@ async fn write_past(follower: &Follower, upstream: &Status) -> io::Result<()> {
         return Ok(());
     }
     let handovers = heard.proof.handovers.clone();
-    let proof = lattice_node::Testimony { handovers, finality, continued: None };
+    let proof = lattice_node::Testimony { handovers, finality, ..<_>::default() };
     lattice_node::write_to_all_seats((*held.succession).clone(), proof, rand::random()).await
 }
 
@@ -196,13 +203,17 @@ async fn show_log(
             None => heard.testimony(&held, known),
         })
         .await;
-        let send = || json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(&part));
+        let send = |part: &_| json::<TestimonyReceipt>(upstream.post("/v1/proofs").json(part));
         // Behind a proxy, the request after a laggard's status goes to another node.
-        if !send().await.is_ok_and(|receipt| receipt.news) {
-            send().await?;
+        if !send(&part).await.is_ok_and(|receipt| receipt.news)
+            && let Err(failure) = send(&part).await
+        {
+            // A handover may be too long for a request, or for a thin line. Its head stops a rollback too.
+            let ending = Some(part.handovers.into_iter().next().ok_or(failure)?.into());
+            return send(&Testimony { ending, ..Testimony::default() }).await.map(drop);
         }
         // A validator's next status says where to go on. A follower's has only what it serves.
-        if !status.is_follower() || part.finality.is_some() || part.is_empty() {
+        if !status.is_follower() || part.finality.is_some() || part.handovers.is_empty() {
             return Ok(());
         }
         known += part.handovers.len() as u64;

@@ -26,6 +26,7 @@ pub async fn submit_proof(
     let mut committee = api.node.succession().current().clone();
     let shown = api.node.settled().finality.as_ref().map_or(0, |finality| finality.header.view);
     let (news, receipt) = testimony.news(&mut committee, shown);
+    news.ending.iter().for_each(|it| api.node.witness_ending(it.head.clone()));
     if !news.is_empty() {
         let taken = api.node.witness(news.handovers, news.finality);
         taken.map_err(|busy| ErrorCode::Busy.because(busy))?;

@@ -2,7 +2,13 @@
 
 use crate::rig::{Running, Validator, genesis, listen, until, verdicts};
 use futures::future::join_all;
-use lattice_api::{Source, following::Testimony, limits::TESTIMONY_BYTES, wire::ErrorCode};
+use lattice_api::{
+    Source,
+    following::{Ending, Testimony},
+    limits::TESTIMONY_BYTES,
+    wire::ErrorCode,
+};
+use lattice_protocol::{Change, Digest, Secret};
 use std::sync::Arc;
 
 /// A network as it was after so many handovers, and as its snapshots have it.
@@ -50,6 +56,26 @@ async fn so_does_one_with_more_handovers_than_fit_a_request() {
     is_shown(&restored, &lost).await;
     (0..100).for_each(|newcomer| restored.rotate(newcomer));
     is_shown(&restored, &lost).await;
+}
+
+#[tokio::test]
+async fn a_handover_that_fits_no_request_is_shown_without_its_changes() {
+    let (lost, restored) = lost_and_restored(0).await;
+    let key = Secret::test_producer(0, 9).signing_key();
+    lost.end_era(vec![Change::Producer { shard: 0, key }; 3000], |_| {});
+    let whole = lost.latest().testimony(0, TESTIMONY_BYTES).unwrap().handovers.remove(0);
+    assert!(serde_json::to_vec(&whole).unwrap().len() > TESTIMONY_BYTES);
+    let (between, ending) = (Running::behind(&[&restored.url]).await, Ending::from(whole));
+
+    let forged = Ending { changes: Digest::of(&[b"others"]), ..ending.clone() };
+    let forged = Testimony { ending: Some(forged), ..Testimony::default() };
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.post(format!("{}/v1/proofs", between.client.url())).json(&forged);
+    assert_eq!(request.send().await.unwrap().status(), 403);
+
+    Running::behind(&[&lost.url, between.client.url()]).await;
+    let is_due = |it: &Testimony| it.ending.as_ref() == Some(&ending);
+    until(|| restored.conduct.lock().testimonies.iter().any(is_due)).await;
 }
 
 #[tokio::test]

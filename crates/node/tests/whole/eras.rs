@@ -832,6 +832,30 @@ async fn a_new_operator_whose_move_was_lost_is_found_where_the_genesis_file_says
 
 /// The client gives its proof once, and no validator is up.
 #[tokio::test(start_paused = true)]
+async fn a_handover_without_its_changes_stops_nodes_that_have_gone_back_to_before_it() {
+    for is_shown in [false, true] {
+        let mut cluster = Cluster::with_spare_keys(|| None);
+        cluster.produce(1).await;
+        let copy = |it: &Machine| (it.disk.copy().into(), it.signing.copy().into());
+        let snapshots = Vec::from_iter(cluster.machines.iter().map(copy));
+        cluster.rotate_all(0).await;
+        let mut head = crate::cluster::handovers(cluster.node(0), 1).remove(0);
+        head.changes.clear();
+        (0..4).for_each(|node| cluster.kill(node));
+        for (node, snapshot) in snapshots.into_iter().enumerate() {
+            (cluster.machines[node].disk, cluster.machines[node].signing) = snapshot;
+            cluster.start(node, None);
+        }
+        pass(15).await;
+        if is_shown {
+            cluster.node(0).witness_ending(head);
+        }
+        pass(45).await;
+        assert_eq!([0, 1, 2, 3].map(|node| cluster.node(node).is_ready()), [!is_shown; 4]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof() {
     let mut cluster = Cluster::with_spare_keys(|| None);
     cluster.produce(1).await;
@@ -841,7 +865,7 @@ async fn a_node_that_learns_its_seat_from_a_client_keeps_the_rest_of_the_proof()
     let mut proof = Some(lattice_node::Testimony {
         handovers,
         finality: Some(finality.clone()),
-        continued: None,
+        ..<_>::default()
     });
     assert_eq!(era_of(finality.header.view), 1);
     (0..4).for_each(|node| cluster.kill(node));
