@@ -129,6 +129,8 @@ pub enum Denial {
     OtherStake(ValidatorId),
     #[error("the motion waits until the newcomers of other seats hold the whole history")]
     TooManyNovices,
+    #[error("a switch of release has passed, and the new operator must answer on the new release")]
+    SwitchComesFirst,
     #[error(
         "at most {most} of {validators} validators may be new at once; add the rest by a later motion"
     )]
@@ -259,6 +261,10 @@ type Present<'a> = (&'a Rules, &'a Seats);
 /// G12, G14: whether it passes only after a roll call, in the height before its handover.
 fn passes_last(motion: &Motion) -> bool {
     motion.vacates() || Election::named_by(&motion.changes).is_some()
+}
+
+fn is_switch(motion: &Motion) -> bool {
+    Release::named_by(&motion.changes).is_some()
 }
 
 /// G4
@@ -499,6 +505,9 @@ impl Governance {
             Some(open) if !self.novices_in_the_way(&open.motion, rules).is_empty() => {
                 Err(Denial::TooManyNovices)
             }
+            Some(_) if self.scheduled.iter().any(|it| is_switch(&it.motion)) => {
+                Err(Denial::SwitchComesFirst)
+            }
             open => Ok(open.is_some()),
         }
     }
@@ -676,6 +685,10 @@ impl Governance {
         let last = self.scheduled.last().filter(|_| !passes_last(&motion));
         let height = soonest.max(last.map_or(0, |last| last.height));
         self.drop_outdated(&motion);
+        // G13. Nothing shows that those who have arrived have the next release.
+        if is_switch(&motion) {
+            self.open.values_mut().for_each(|open| open.arrived = Signers::default());
+        }
         seats_staked(&motion).for_each(|seat| revise(&mut self.stake_revisions, seat));
         let moves_limits = motion.changes.iter().any(Change::alters_rules);
         let place = self.scheduled.partition_point(|passed| passed.height <= height);

@@ -1,7 +1,7 @@
 //! The threshold of a switch to another release.
 
 use crate::{
-    changes::{approvals, pass_motion, propose},
+    changes::{approvals, arrivals, pass_motion, propose, seat},
     harness::*,
 };
 use lattice_ledger::Denial;
@@ -42,4 +42,26 @@ fn no_other_change_can_pass_as_part_of_a_switch() {
     let changes = [signal(6), [Change::RetireShard { shard: 0 }]].concat();
     let refusal = propose(&mut Net::new(4, 1, 1), 0, &changes).unwrap_err();
     assert_eq!(refusal, ChangeError::SwitchNotAlone.into());
+}
+
+/// A newcomer that arrives on the present release may lack the next, and has had no chance to signal.
+#[test]
+fn newcomers_arrive_only_after_a_switch_that_has_passed() {
+    let mut net = Net::new(7, 1, 1);
+    let seating = propose(&mut net, 6, &[seat(5, 0), seat(6, 1)]).unwrap();
+    net.ledger.govern(1, &approvals(&seating, 0..6));
+    let arrivals = arrivals(&seating);
+    net.ledger.govern(1, &arrivals[..1]);
+    let signals = Vec::from_iter((0..6).map(|seat| propose(&mut net, seat, &signal(9)).unwrap()));
+    net.ledger.govern(1, &approvals(&signals[0], 1..6));
+
+    net.ledger.govern(2, &arrivals);
+    assert_eq!(net.ledger.scheduled().len(), 1);
+    net.ledger.govern(64, &arrivals);
+    assert_eq!(net.enacted(), Some(&signal(9)[..]));
+
+    net.ledger.govern(65, &arrivals[1..]);
+    assert!(net.ledger.scheduled().is_empty(), "the first came on the earlier release");
+    net.ledger.govern(66, &arrivals[..1]);
+    assert_eq!(net.ledger.scheduled().len(), 1);
 }
