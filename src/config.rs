@@ -19,7 +19,7 @@ const DEFAULT_DATA: &str = "data";
 pub struct Sources {
     /// A TOML file with any of the settings below, such as key = "alice.key"; flags win
     #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
     #[command(flatten)]
     flags: Choices,
 }

@@ -36,16 +36,20 @@ pub struct Handoff {
     piped: BTreeMap<PathBuf, String>,
 }
 
-/// Starts `program` as this process was started.
-pub fn command(program: &Path, network: Digest, ready_at: Option<u64>) -> anyhow::Result<Command> {
+/// Starts `program` as this process was started, once it is given that file as its standard input.
+pub fn command(
+    program: &Path,
+    network: Digest,
+    ready_at: Option<u64>,
+) -> anyhow::Result<(Command, File)> {
     let mut input = File::from(memfd_create("handoff", MemfdFlags::CLOEXEC)?);
     let (checked_network, piped) = (Some(network), files::piped().clone());
     input.write_all(&serde_json::to_vec(&Handoff { ready_at, checked_network, piped })?)?;
     input.rewind()?;
     let mut command = Command::new(program);
     command.args(env::args_os().skip(1).filter(|word| word != "--"));
-    command.env(VARIABLE, "1").stdin(input);
-    Ok(command)
+    command.env(VARIABLE, "1");
+    Ok((command, input))
 }
 
 /// Call it before any file is read or child started. It is empty unless a node has started this program.

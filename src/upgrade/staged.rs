@@ -14,13 +14,16 @@ use std::{
     convert::Infallible,
     fs::{self, Metadata},
     io::ErrorKind,
-    os::unix::{fs::MetadataExt, process::CommandExt},
+    os::unix::fs::MetadataExt,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 /// The cause may lie outside the file: in its folder's rights, the settings, or a journal being rewritten.
 const TRIED_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// What a start needs can change under a running node, and not all of it is among the inputs.
+const PASS_HOLDS_FOR: Duration = Duration::from_secs(600);
 
 /// When a file or its rights last changed, and which file that is.
 type Stamp = (i64, i64, u64, u64);
@@ -31,6 +34,7 @@ fn stamp_of(file: &Metadata) -> Stamp {
 
 struct Tried {
     stamp: Stamp,
+    inputs: Vec<Option<Stamp>>,
     at: Instant,
     outcome: anyhow::Result<Trial>,
 }
@@ -61,15 +65,17 @@ impl Program {
         let name = self.path.display();
         rights::check(&self.path)?;
         ensure!(stamp_of(&fs::metadata(&self.path)?) == self.stamp, "{name} has just changed");
-        let mut command = handoff::command(&self.path, self.network, ready_at)?;
+        let (command, input) = handoff::command(&self.path, self.network, ready_at)?;
         tracing::info!(program = %name, "executing the staged program");
-        lattice_process::flush_logs();
-        Err(command.exec()).with_context(|| format!("cannot execute {name}"))
+        lattice_process::replace_with(&command, input)
+            .with_context(|| format!("cannot execute {name}"))
     }
 }
 
 pub struct Staged {
     folder: PathBuf,
+    /// The settings, the key and the genesis file, which the next program reads anew.
+    inputs: Vec<PathBuf>,
     own: Card,
     network: Digest,
     tried: BTreeMap<PathBuf, Tried>,
@@ -77,12 +83,14 @@ pub struct Staged {
 }
 
 impl Staged {
-    pub fn at(folder: PathBuf, own: Card, network: Digest) -> Self {
-        Self { folder, own, network, tried: BTreeMap::new(), is_unreadable: None }
+    pub fn at(folder: PathBuf, inputs: Vec<PathBuf>, own: Card, network: Digest) -> Self {
+        Self { folder, inputs, own, network, tried: BTreeMap::new(), is_unreadable: None }
     }
 
-    /// Tries what is new there.
+    /// Tries what is new there, and all again once an input has changed.
     pub fn look(&mut self) {
+        let stamp_at = |path| Some(stamp_of(&fs::metadata(path).ok().filter(Metadata::is_file)?));
+        let inputs = Vec::from_iter(self.inputs.iter().map(stamp_at));
         let mut earlier = std::mem::take(&mut self.tried);
         let entries = fs::read_dir(&self.folder);
         let failure = entries.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound);
@@ -95,13 +103,23 @@ impl Staged {
             let Ok(file) = fs::metadata(&path).or_else(|_| entry.metadata()) else { continue };
             let stamp = stamp_of(&file);
             let holds = |it: &Tried| {
-                it.stamp == stamp && (it.refusal().is_none() || it.at.elapsed() < TRIED_AGAIN_AFTER)
+                let lasts = if it.refusal().is_none() { PASS_HOLDS_FOR } else { TRIED_AGAIN_AFTER };
+                (it.stamp, &it.inputs) == (stamp, &inputs) && it.at.elapsed() < lasts
             };
-            let tried = earlier.remove(&path).filter(holds).unwrap_or_else(|| Tried {
+            let try_it = || Tried {
                 stamp,
+                inputs: inputs.clone(),
                 outcome: trial::run(&path, self.own, self.network),
                 at: Instant::now(),
-            });
+            };
+            let tried = match earlier.remove(&path) {
+                Some(tried) if holds(&tried) => tried,
+                // A signal that a passing fault withdrew would lose its place in the wait for stragglers.
+                Some(tried) if tried.stamp == stamp && tried.refusal().is_none() => {
+                    Some(try_it()).filter(|it| it.refusal().is_none()).unwrap_or_else(try_it)
+                }
+                _ => try_it(),
+            };
             self.tried.insert(path, tried);
         }
     }

@@ -52,8 +52,8 @@ pub struct Trial {
 pub fn run(program: &Path, own: Card, network: Digest) -> anyhow::Result<Trial> {
     rights::check(program)?;
     let [mut output, mut errors] = [memory_file()?, memory_file()?];
-    let mut command = handoff::command(program, network, None)?;
-    command.arg(FLAG).stdout(output.try_clone()?).stderr(errors.try_clone()?);
+    let (mut command, input) = handoff::command(program, network, None)?;
+    command.arg(FLAG).stdin(input).stdout(output.try_clone()?).stderr(errors.try_clone()?);
     let status = await_end(command.spawn().context("it cannot be run")?)?;
     let (output, errors) = (text_of(&mut output)?, text_of(&mut errors)?);
     let error = errors.lines().rfind(|line| line.starts_with("error: "));

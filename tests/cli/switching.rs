@@ -19,6 +19,19 @@ impl Homes {
         self.shell(&format!("umask 022; install -D script {node}/staged/next"));
     }
 
+    /// Its trial runs `trial` first. As the node it only notes that it ran.
+    fn stage_script(&self, node: usize, shell: &str, trial: &str) {
+        let card = format!(r#"{{"protocol": {NEXT}, "messages": 9, "has_own_executor": false}}"#);
+        let cases = format!("*--staging-trial) echo '{card}'; {trial};; *) touch ran{node};;");
+        self.folder.write("script", format!("#!{shell}\ncase $* in {cases} esac"));
+        self.shell(&format!("umask 022; install -D script {node}/staged/next"));
+    }
+
+    async fn until_logged(&self, node: usize, words: &str) {
+        let has_words = || self.folder.read(&format!("log{node}")).contains(words);
+        self.until(node, async |_| Some(has_words())).await;
+    }
+
     fn stage(&self, node: usize) {
         self.stage_as(node, false);
     }
@@ -81,6 +94,12 @@ async fn nodes_execute_their_staged_programs_at_the_switch_and_one_without_stays
     assert!(matches!(left.health().await.unwrap(), Health::Outdated { protocol: NEXT, .. }));
     assert_eq!(left.verdict(0, 2).await.unwrap_err().code(), Some(ErrorCode::CatchingUp));
     assert!(left.verdict(0, 1).await.unwrap().is_some());
+
+    // This one passes its trial, and then cannot be executed. A closed connection must not end the node.
+    homes.shell("ln -s /bin/sh shell");
+    homes.stage_script(3, "./shell", "echo $PPID > pid3; rm shell");
+    homes.until_logged(3, "cannot execute").await;
+    homes.shell("kill -PIPE $(cat pid3)");
     homes.stage(3);
     assert!(homes.until_executed(3).await["ready_at"].is_null(), "it has restarted since");
 }
@@ -104,6 +123,18 @@ async fn a_staged_file_that_is_unfit_or_that_others_can_write_is_named_and_never
     }
     assert!(!homes.folder.path("tried").exists());
     assert!(!homes.folder.read("log0").contains("has passed its trial"));
+}
+
+#[tokio::test]
+async fn a_trial_is_repeated_once_the_settings_have_changed() {
+    let mut homes = Homes::new();
+    homes.shell("chmod go-w . 0; touch node.toml");
+    homes.stage_script(0, "/bin/sh", "! grep -q loglevel node.toml");
+    homes.start_with(0, &["--config", "node.toml", "--staged", "0/staged"]);
+    homes.until_logged(0, "has passed its trial").await;
+    homes.shell("echo 'loglevel = 1' >> node.toml");
+    homes.until_warned(0, "it has failed its trial").await;
+    homes.until_logged(0, "no program is staged any more").await;
 }
 
 #[test]
@@ -149,6 +180,14 @@ async fn files_that_a_later_release_has_used_are_refused_or_passed_on_and_left_a
     homes.start_staging(0);
     assert!(homes.until_executed(0).await["ready_at"].is_null());
     assert!(!homes.folder.path("0/data").exists());
+}
+
+#[tokio::test]
+async fn a_stop_during_the_trial_at_a_start_is_not_forgotten() {
+    let homes = switched().await;
+    homes.stage_script(0, "/bin/sh", "kill -TERM $PPID; sleep 1");
+    homes.folder.run(&format!("node {} --staged 0/staged", homes.flags(0)), 0);
+    assert!(!homes.folder.path("ran0").exists(), "the next program has been started");
 }
 
 #[tokio::test]

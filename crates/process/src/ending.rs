@@ -1,8 +1,20 @@
-//! How the process ends: on a signal or a panic, whatever its other threads are waiting for.
+//! How the process ends: on a signal, a panic or a switch, whatever its other threads are waiting for.
 
 use crate::logs;
+use nix::unistd::{dup2_stdin, execve};
 use rustix::process::Signal;
-use std::{io, process, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    env,
+    ffi::{CString, OsStr},
+    fs::File,
+    io,
+    os::unix::ffi::OsStrExt,
+    process::{self, Command},
+    thread,
+    time::Duration,
+};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::{SetOnce, oneshot},
@@ -13,6 +25,9 @@ const GRACE: Duration = Duration::from_secs(3);
 
 /// The exit status, once the process has failed.
 static FAILURE: SetOnce<u8> = SetOnce::const_new();
+
+/// The signal that has told the process to stop.
+static STOP: SetOnce<&str> = SetOnce::const_new();
 
 /// Gives the name of the first signal to stop. If the process is still there after [`GRACE`], this
 /// ends it, which is safe because a node is always ready for a crash.
@@ -37,6 +52,7 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
                 }
             }
         };
+        _ = STOP.set(signal);
         _ = stop.send(signal);
     };
     thread::Builder::new().name("signals".into()).spawn(move || {
@@ -54,6 +70,30 @@ pub fn watch_signals() -> io::Result<oneshot::Receiver<&'static str>> {
 /// since the failure may be that there are none left.
 pub fn exit_soon(status: u8) {
     _ = FAILURE.set(status);
+}
+
+/// Makes this process the `command`, with `input` as its standard input. It ends the process instead if that
+/// has been told to stop, since the next program would not know. It returns only if it fails.
+pub fn replace_with(command: &Command, input: File) -> io::Result<Infallible> {
+    let text = |it: &OsStr| CString::new(it.as_bytes());
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let words: Vec<_> = words.map(text).collect::<Result<_, _>>()?;
+    let mut variables = BTreeMap::from_iter(env::vars_os());
+    variables.extend(command.get_envs().filter_map(|(name, it)| Some((name.into(), it?.into()))));
+    let variables = variables.into_iter().map(|(name, it)| text(&[name, it].join("=".as_ref())));
+    let variables: Vec<_> = variables.collect::<Result<_, _>>()?;
+    logs::flush();
+    if let Some(signal) = STOP.get() {
+        tracing::info!(signal, "stopped");
+        logs::flush();
+        process::exit(0);
+    }
+    dup2_stdin(input)?;
+    // `Command::exec` would stop ignoring SIGPIPE, and leave it so after a failure.
+    let Err(cause) = execve(&words[0], &words, &variables);
+    // The input may hold the key.
+    dup2_stdin(File::open("/dev/null")?)?;
+    Err(cause.into())
 }
 
 /// Tokio and `std` would otherwise carry on without the task or thread that panicked.

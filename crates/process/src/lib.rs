@@ -7,7 +7,7 @@ mod logs;
 mod relay;
 mod runtimes;
 
-pub use ending::exit_soon;
+pub use ending::{exit_soon, replace_with};
 pub use logs::{LogFormat, LogWriter, flush as flush_logs, init_logs};
 pub use relay::Relay;
 pub use tracing::Level;
