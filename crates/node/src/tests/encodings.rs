@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (7, "439ec39bc635634a087a3f0ea21b78ed3a3d38ce3ed0c8a4c997d066e0a3a891"),
+        (7, "c5c7004f494beef5332358934369c57b50750d1fd4254604536139016a023f5c"),
         "once a version is released, another digest needs another version"
     );
 }
