@@ -325,6 +325,7 @@ impl Shared {
             pending_motions: MotionEntry::count(history.ledger()),
             ready,
             wait: self.node.wait(),
+            awaited_elected: self.node.awaited_elected(),
             departure: self.node.departure(),
             roster: self.node.roster(),
             switch: self.node.switch(),

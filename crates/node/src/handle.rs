@@ -127,6 +127,7 @@ pub(crate) struct Published {
     pub stats: Stats,
     pub refusal: Option<Mismatch>,
     pub wait: Option<Wait>,
+    pub awaited_elected: Option<String>,
     pub departure: Option<Departure>,
     pub fork: Option<Fork>,
     pub outdated: Option<Outdated>,
@@ -171,6 +172,7 @@ impl Handle {
             stats: <_>::default(),
             refusal: None,
             wait: None,
+            awaited_elected: None,
             departure: None,
             fork: None,
             outdated: None,
@@ -278,6 +280,11 @@ impl Handle {
     /// What keeps the node from voting, if it is more than catching up.
     pub fn wait(&self) -> Option<Wait> {
         self.published().wait
+    }
+
+    /// While an era's last batch waits for an elected set, who has yet to store it.
+    pub fn awaited_elected(&self) -> Option<String> {
+        self.published().awaited_elected.clone()
     }
 
     /// Set once the seat has gone to another operator.

@@ -83,6 +83,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// What keeps the node from voting, if it is more than catching up.
     pub wait: Option<Wait>,
+    /// While the log waits for an elected set, who has yet to store its last batch, for people.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_elected: Option<String>,
     /// Set once the seat has gone to another operator. It says when the data folder may be deleted.
     #[serde(default)]
     pub departure: Option<Departure>,

@@ -115,6 +115,9 @@ impl Status {
                 ));
             }
             Some(wait) => return Some(wait.to_string()),
+            None if self.awaited_elected.is_some() && reached >= needed as u64 => {
+                return self.awaited_elected.clone();
+            }
             None => {}
         }
         if !self.ready {
@@ -256,6 +259,18 @@ mod tests {
     fn the_log_of_a_cut_off_node_names_its_link() {
         let said = Wait::History { view: 7, is_folder_old: false }.to_string();
         assert!(said.contains("link"), "it names no link: {said}");
+    }
+
+    #[test]
+    fn a_wait_for_the_elected_is_named_while_a_quorum_of_the_sitting_is_up() {
+        let said = |peers_silent| {
+            diagnosis(|status| {
+                (status.final_age_ms, status.node.peers_silent) = (Some(60_000), peers_silent);
+                status.awaited_elected = Some("start the elected".into());
+            })
+        };
+        assert_eq!(said(300), "start the elected");
+        assert!(said(301).contains("check that 600 validators are up"));
     }
 
     #[test]

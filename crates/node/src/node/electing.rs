@@ -6,7 +6,7 @@ use crate::{
     catch_up::Uploads,
     chain::State,
     reception::{Answer, Keepers, Note, Reminder, Request, Stored, stays_after},
-    timers::WELCOMES_AWAITED_FOR,
+    timers::{LACK_TOLD_AFTER, WELCOMES_AWAITED_FOR},
 };
 use lattice_protocol::{Digest, Signed, ValidatorId};
 use std::sync::Arc;
@@ -68,6 +68,7 @@ impl Node {
         let is_stored = self.replica.covering_view().is_some()
             && awaited.as_ref().is_some_and(|last| self.electing.keepers.are_a_quorum(last));
         self.electing.stored_since = is_stored.then(|| self.electing.stored_since.unwrap_or(now));
+        self.show_the_silent(awaited.as_deref(), now);
         let is_due = |last: &Arc<State>| self.electing.reminder.take_due(last.digest, now);
         let Some(last) = awaited.filter(is_due) else { return Ok(()) };
         let voters = self.seat.committee.seats();
@@ -82,6 +83,17 @@ impl Node {
             self.network.send(voters, Message::Stored(last.digest));
         }
         Ok(())
+    }
+
+    fn show_the_silent(&mut self, awaited: Option<&State>, now: Instant) {
+        let has_lasted = self.clients.standstill.final_age(now) >= LACK_TOLD_AFTER;
+        let awaited = awaited.filter(|_| has_lasted);
+        let silent = awaited.and_then(|last| self.electing.keepers.name_the_silent(last));
+        let shown = &mut self.clients.shown.awaited_elected;
+        if let Some(silent) = silent.as_ref().filter(|_| shown.is_none()) {
+            tracing::warn!("{silent}");
+        }
+        *shown = silent;
     }
 
     pub(super) fn on_stored(&mut self, from: ValidatorId, batch: Digest) {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 /// About 8 kB of them.
 const RELAYED_AT_ONCE: usize = 64;
+const MOST_NAMED: usize = 8;
 
 /// A newcomer's word that a power cut would leave it this batch, and the ledger after it. One who
 /// stays says so over the link.
@@ -99,6 +100,24 @@ impl Keepers {
 
     pub fn are_a_quorum(&self, last: &State) -> bool {
         self.silent(last, false).count() <= last.ledger.seats().faulty()
+    }
+
+    /// Whom an operator should start, unless they are a quorum.
+    pub fn name_the_silent(&self, last: &State) -> Option<String> {
+        let (silent, elected) = (Vec::from_iter(self.silent(last, false)), last.ledger.seats());
+        let lacking = silent.len().checked_sub(elected.faulty()).filter(|&it| it > 0)?;
+        let changes = last.ledger.handover().unwrap_or_default().iter();
+        let given = changes.filter(|it| it.gives_a_seat());
+        let newcomers = BTreeMap::from_iter(given.filter_map(Change::new_address));
+        let name = |seat: &ValidatorId| match newcomers.get(seat) {
+            Some(address) => format!("the newcomer of seat {seat} at {address}"),
+            None => format!("validator {seat}"),
+        };
+        let names = Vec::from_iter(silent.iter().take(MOST_NAMED).map(name)).join(", ");
+        Some(format!(
+            "the log waits until {lacking} more of the elected have stored its last batch: start those \
+             that are down, such as {names}"
+        ))
     }
 
     pub fn are_a_welcomed_quorum(&self, last: &State) -> bool {

@@ -222,6 +222,18 @@ async fn an_election_outlasts_a_restart_of_every_machine_just_before_its_handove
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_names_the_elected_for_whom_the_log_waits() {
+    let mut network = Electorate::elect_a_bare_quorum(|it| it.crash(2)).await;
+    let said = network.cluster.node(0).awaited_elected().unwrap();
+    assert!(said.contains("until 1 more of the elected"), "{said}");
+    assert!(said.ends_with("such as the newcomer of seat 1 at new:2, validator 2"), "{said}");
+    network.seek(5);
+    network.until(Electorate::has_seated_one).await;
+    pass(5).await;
+    assert_eq!([0, 3].map(|node| network.cluster.node(node).awaited_elected()), [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn newcomers_on_empty_folders_end_the_wait_for_the_elected() {
     for all_restart in [false, true] {
         let mut network = Electorate::elect_a_bare_quorum(|it| it.wipe(4)).await;
