@@ -14,8 +14,8 @@ use lattice_api::{
 };
 use lattice_node::Wait;
 use lattice_protocol::{
-    Approval, Change, Committee, Digest, Motion, Petition, Proposal, Release, Rules, Secret,
-    Signed, StakeChange, Succession, ValidatorId,
+    Approval, Change, Committee, Digest, Handover, Motion, Petition, Proposal, Release, Rules,
+    Secret, Signed, StakeChange, Succession, ValidatorId,
 };
 use lattice_wording::{parse_period, tell};
 use std::{
@@ -183,7 +183,7 @@ impl Network {
             for handover in &self.succession.handovers()[listed..] {
                 motions.retain(|entry| {
                     let is_later = matches!(entry.stage, Stage::Passed { height } if height > handover.header.height);
-                    is_later || !makes(&handover.changes, &entry.motion)
+                    is_later || !makes(handover, &entry.motion)
                 });
                 self.pending.height = handover.header.height;
             }
@@ -348,14 +348,13 @@ impl Network {
     /// Of a motion that was logged. It goes by the changes, since handovers name no motions, and
     /// since another's motion that makes the same changes drops this one.
     pub fn fate(&self, motion: &Motion) -> Fate {
-        let makes_them = |made: &[Change]| makes(made, motion);
         let mut passed = self.pending.motions.iter().filter(|entry| entry.has_passed());
         let listed = self.motion(&motion.id()).ok();
-        if let Some(entry) = listed.or_else(|| passed.find(|it| makes_them(&it.motion.changes))) {
+        if let Some(entry) = listed.or_else(|| passed.find(|it| is_same(&it.motion, motion))) {
             return Fate::Pending(entry.stage.clone());
         }
         let mut handovers = self.succession.handovers().iter().skip(self.first_era);
-        let made = handovers.rfind(|handover| makes_them(&handover.changes));
+        let made = handovers.rfind(|handover| makes(handover, motion));
         made.map_or(Fate::Dropped, |handover| Fate::InForce { height: handover.header.height })
     }
 
@@ -396,8 +395,19 @@ impl Network {
     }
 }
 
-fn makes(made: &[Change], motion: &Motion) -> bool {
-    made.windows(motion.changes.len().max(1)).any(|run| run == motion.changes)
+/// Two operators may propose the same, and one motion then serves for both. Like changes among others do
+/// not, since a roster's payment is not the one that was proposed by hand.
+fn is_same(one: &Motion, other: &Motion) -> bool {
+    one.signed_changes() == other.signed_changes()
+}
+
+fn makes(handover: &Handover, motion: &Motion) -> bool {
+    match handover.has_index() {
+        true => handover.motions().any(|it| is_same(&it, motion)),
+        false => {
+            handover.changes.windows(motion.changes.len().max(1)).any(|it| it == motion.changes)
+        }
+    }
 }
 
 /// Gives the era in which the node lacks its seat, once that is one after `known`.

@@ -7,7 +7,7 @@ use super::{
 use crate::{exit::Declined, remote::persist};
 use anyhow::ensure;
 use lattice_protocol::{
-    Change, Digest, MAX_MOTION_CHANGES, Motion, Rules, StakeChange, ValidatorId,
+    Change, Digest, Handover, MAX_MOTION_CHANGES, Motion, Rules, StakeChange, ValidatorId,
 };
 use std::collections::HashSet;
 
@@ -62,8 +62,8 @@ impl Network {
     }
 
     /// For a motion that no index names. It may be in a handover from before there were any, or another's
-    /// motion may have made its changes. So this tries each run of changes, the newest first, with every
-    /// author and serial that is not `named`.
+    /// motion may have made its changes. So this tries the [`candidates`], the newest first, with every author
+    /// and serial that is not `named`.
     async fn guess(
         &self,
         id: &Digest,
@@ -87,8 +87,7 @@ impl Network {
         };
         let (mut guesses, mut guesses_for_another, mut is_in_doubt) = (0, 0, false);
         for (era, handover) in handovers.iter().enumerate().rev() {
-            for run in (1..=MAX_MOTION_CHANGES).flat_map(|length| handover.changes.windows(length))
-            {
+            for run in &candidates(handover) {
                 match handover.has_index() {
                     true if guesses_for_another > MOST_GUESSES_FOR_ANOTHER => break,
                     true => guesses_for_another += authorships.len().max(1),
@@ -134,6 +133,17 @@ impl Network {
         let made = self.succession.handovers().iter().flat_map(|it| &it.changes);
         stand_among(changes, &Vec::from_iter(made.chain(self.coming_changes())))
     }
+}
+
+/// The changes that a motion may have, if it is to be in force by this handover. A head is never among
+/// them: accepted blocks move it, so no handover shows whether it stands.
+fn candidates(handover: &Handover) -> Vec<Vec<Change>> {
+    if handover.has_index() {
+        let sets_no_head = |it: &Vec<Change>| it.iter().all(|change| change.new_head().is_none());
+        return handover.motions().map(|it| it.changes).filter(sets_no_head).collect();
+    }
+    let runs = (1..=MAX_MOTION_CHANGES).flat_map(|length| handover.changes.windows(length));
+    runs.map(<[_]>::to_vec).collect()
 }
 
 fn stand_among(changes: &[Change], passed: &[&Change]) -> bool {

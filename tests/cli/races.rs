@@ -261,6 +261,31 @@ async fn two_identical_motions_are_told_apart_however_many_have_passed_since() {
     network.run(&format!("pending {made} --wait"), 0);
 }
 
+/// Blocks may have moved the head since.
+#[tokio::test]
+async fn a_head_that_was_set_once_does_not_put_a_withdrawn_motion_in_force() {
+    let (network, change) = (Network::start().await, format!("--head 0={}", "11".repeat(32)));
+    let made = network.enact(&change);
+    let withdrawn = network.nearly_pass(&change);
+    network.run("propose --key v0.key --withdraw", 0);
+    network.run(&format!("pending {withdrawn} --wait"), 1);
+    network.run(&format!("pending {made} --wait"), 0);
+}
+
+/// A roster's motion has its payment among other changes too.
+#[tokio::test]
+async fn another_motion_stands_in_for_a_payment_only_if_it_is_the_same_as_a_whole() {
+    let network = Network::start().await;
+    for (amount, beside, code) in [(500, "", 0), (600, " --stake 2=+1", 1)] {
+        let shown = network.run(&format!("propose --key v3.key --stake 1=+{amount} --json"), 0);
+        let own = serde_json::from_str::<Value>(&shown).unwrap()["id"].take();
+        let command = format!("pending {} --wait", own.as_str().unwrap());
+        let rival = || _ = network.enact(&format!("--stake 1=+{amount}{beside}"));
+        network.race_at(("GET /v1/motions", 1), &command, code, rival);
+        network.run(&command, code);
+    }
+}
+
 #[tokio::test]
 async fn a_motion_that_was_outdated_before_its_shards_first_block_does_not_outlive_the_upgrade() {
     let network = Network::with_old_motions().await;
