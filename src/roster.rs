@@ -31,7 +31,7 @@ pub struct Watcher {
     keys: KeyFiles,
     /// The text that was last read, and what it came to.
     checked: Option<(String, Result<Roster, String>)>,
-    /// Why the ledger refused this node's last motion for that text, if it did.
+    /// Why the ledger refused this node's last motion or part of a slate for that text, if it did.
     denial: Option<String>,
 }
 
@@ -60,7 +60,7 @@ impl Watcher {
             }
             node.show_roster(state);
             // The next look finds out from the ledger what became of them.
-            let has_motion = petitions.first().is_some_and(|it| it.motion().is_some());
+            let has_motion = petitions.first().is_some_and(|it| !it.changes().is_empty());
             let offers = join_all(petitions.into_iter().map(|petition| node.petition(petition)));
             let (outcomes, ()) =
                 tokio::join!(time::timeout(OFFERED_FOR, offers), time::sleep(READ_EVERY));
@@ -144,7 +144,9 @@ fn parse(text: &str, committee: &Committee) -> anyhow::Result<Roster> {
         let member = committee.seat_of(&identity.signing_key).and_then(|it| committee.member(it));
         member.is_some_and(|member| member.identity == *identity)
     };
-    roster.check(committee.id(), is_seated).map(|()| roster)
+    roster.check(committee.id(), is_seated)?;
+    roster.mark_unreachable(committee);
+    Ok(roster)
 }
 
 /// The log would refuse a slate with such a key, and so one operator could stop an election.

@@ -1,13 +1,16 @@
 //! The file in which an operator's own chain node says whom the chain has elected.
 
-use crate::{genesis::check_apart, key_files::parse_reachable};
+use crate::key_files::parse_reachable;
 use anyhow::{Context, ensure};
 use lattice_protocol::{
-    Digest, HexBytes, Identity, MAX_AMOUNT, MAX_SHARDS, MAX_VALIDATORS, MIN_VALIDATORS,
+    Committee, Digest, HexBytes, Identity, MAX_AMOUNT, MAX_SHARDS, MAX_VALIDATORS, MIN_VALIDATORS,
     is_signing_key,
 };
 use serde::Deserialize;
-use std::{collections::HashMap, net::SocketAddr};
+use std::{
+    collections::{HashMap, HashSet},
+    net::SocketAddr,
+};
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -85,43 +88,42 @@ impl Roster {
         sound.sort_by_cached_key(|(_, it)| {
             (!is_seated(&it.identity), it.identity.signing_key.0, &it.address)
         });
-        let seated = sound.iter().filter(|(_, it)| is_seated(&it.identity));
-        let usual = of_usual_family(seated).or(of_usual_family(sound.iter()));
         let (mut keys, mut flaws) = (HashMap::new(), Vec::new());
         for (at, elected) in sound {
             let own_keys = elected.identity.each_key();
-            let same_key = own_keys.iter().find_map(|key| keys.get(key).copied());
-            let other_family = |other: usize| {
-                let theirs = &self.validators[other].address;
-                let clash = check_apart(theirs, &elected.address).err()?;
-                (!theirs.eq_ignore_ascii_case(&elected.address)).then_some((other, clash))
-            };
-            match same_key
-                .map(|other| (other, "have the same key".into()))
-                .or(usual.and_then(other_family))
-            {
-                Some((other, clash)) => {
-                    flaws.push((at, format!("it and validators[{other}] {clash}")))
+            match own_keys.iter().find_map(|key| keys.get(key)) {
+                Some(other) => {
+                    flaws.push((at, format!("it and validators[{other}] have the same key")))
                 }
                 None => keys.extend(own_keys.map(|key| (key, at))),
             }
         }
         flaws.into_iter().for_each(|(at, flaw)| self.validators[at].flaw = Some(flaw));
     }
-}
 
-/// The place of the first whose IP address is of the family that most have.
-fn of_usual_family<'a>(entries: impl Iterator<Item = &'a (usize, &'a Elected)>) -> Option<usize> {
-    let sockets =
-        entries.filter_map(|(at, it)| Some((*at, it.address.parse::<SocketAddr>().ok()?)));
-    let (v4, v6): (Vec<_>, Vec<_>) = sockets.partition(|(_, socket)| socket.is_ipv4());
-    (if v4.len() >= v6.len() { v4 } else { v6 }).first().map(|&(at, _)| at)
+    /// It goes by the log's addresses, and only by more of them than can lie. A sitting operator's entry
+    /// may name any, since that is not used.
+    pub fn mark_unreachable(&mut self, committee: &Committee) {
+        let is_ipv4 = |address: &str| address.parse().map(|it: SocketAddr| it.is_ipv4()).ok();
+        let members = committee.seats().ids().filter_map(|seat| committee.member(seat));
+        let families = Vec::from_iter(members.filter_map(|it| is_ipv4(&it.address)));
+        for elected in self.validators.iter_mut().filter(|it| it.flaw.is_none()) {
+            let Some(own) = is_ipv4(&elected.address) else { continue };
+            let others = families.iter().filter(|&&theirs| theirs != own).count();
+            elected.flaw = (others > committee.seats().faulty()).then(|| {
+                format!("it and {others} validators mix IPv4 and IPv6, and a node speaks only one")
+            });
+        }
+    }
 }
 
 impl Elected {
     fn check_operator(&self, is_seated: impl Fn(&Identity) -> bool) -> anyhow::Result<()> {
         parse_reachable(&self.address)?;
         if !is_seated(&self.identity) {
+            // The log would refuse the whole slate.
+            let keys = self.identity.each_key();
+            ensure!(HashSet::<_>::from_iter(keys).len() == keys.len(), "it has one key twice");
             self.identity.check()?;
         }
         Ok(())

@@ -5,8 +5,8 @@ use super::{
 };
 use lattice_ledger::{Chance, Ledger};
 use lattice_protocol::{
-    Approval, Change, Custody, Digest, Election, Entry, Expiry, Hello, HexBytes, INITIAL_STAKE,
-    Identity, Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
+    Approval, Change, Committee, Custody, Digest, Election, Entry, Expiry, Genesis, Hello,
+    HexBytes, INITIAL_STAKE, Identity, Petition, Rules, Secret, Signed, StakeChange, ValidatorId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -319,13 +319,12 @@ fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
         ("its proof", |it| it.identity.signing_key = elected(3).identity.signing_key),
         ("have lost their seat", |it| *it = elected(0)),
         ("validators[0]", |it| it.address = "no port".into()),
-        ("IPv4 and IPv6", |it| it.address = "[::1]:7600".into()),
+        ("one key twice", |it| it.identity.link_key = it.identity.draw_key),
         ("the same key", |it| it.identity = elected(3).identity),
     ];
     for (cause, spoil) in spoilers {
         let (mut network, mut wanted) = (Network::new(4), roster([9, 3, 4, 5]));
         network.follow(&roster(1..5), 200);
-        wanted.validators[1].address = "127.0.0.1:7600".into();
         spoil(&mut wanted.validators[0]);
         let is_seated = |it: &Identity| (1..5).any(|operator| elected(operator).identity == *it);
         wanted.check(&Digest::default(), is_seated).unwrap();
@@ -333,6 +332,25 @@ fn an_operator_with_bad_keys_is_named_and_keeps_only_one_leaver_in() {
         assert_eq!(network.keys(), keys(&roster(2..6)));
         let unfit = network.gap(&wanted).unwrap().unfit;
         assert!(matches!(&unfit[..], [named] if named.contains(cause)), "{unfit:?}");
+    }
+}
+
+#[test]
+fn only_over_a_third_of_the_logs_addresses_rule_a_newcomers_ip_version_out() {
+    for (on_ipv6, is_refused) in [(0, false), (1, false), (2, true)] {
+        let rules = Rules { validators: 4, shards: 1, backers: 1, checkers: 1, ..Rules::default() };
+        let address = |seat| match seat < on_ipv6 {
+            true => format!("[::1]:{}", 7600 + seat),
+            false => elected(seat).address,
+        };
+        let committee = Committee::new(Genesis::for_test(1, rules, address)).unwrap();
+        let entry = |operator| {
+            let address = if operator < 4 { "[::1]:7600" } else { "127.0.0.1:7600" };
+            serde_json::json!({ "address": address, "identity": elected(operator).identity })
+        };
+        let file = serde_json::json!({ "network": committee.id(), "validators": ([0, 1, 2, 9].map(entry)) });
+        let flaw = super::parse(&file.to_string(), &committee).unwrap().validators[3].flaw.take();
+        assert_eq!(flaw.is_some_and(|it| it.contains("IPv4 and IPv6")), is_refused, "{on_ipv6}");
     }
 }
 
