@@ -71,3 +71,18 @@ fn strangers_are_bounded_whatever_their_number_and_take_nothing_from_a_validator
     assert_eq!(served(&mut (2..200).map(|host| Peer::At(([10, 0, 0, host], 1).into()))), 30);
     assert_eq!(served(&mut [Peer::Seat(1); 1000].into_iter()), 30);
 }
+
+#[test]
+fn a_greedy_third_leaves_each_other_validator_an_answer_a_second() {
+    let start = Instant::now();
+    let (mut budget, mut served) = (Budget::new(start), BTreeMap::<ValidatorId, u32>::new());
+    for now in (0..100).map(|tick| start + SECOND / 10 * tick) {
+        for seat in 0..300 {
+            if budget.allows(Peer::Seat(seat), now) {
+                budget.spend(Peer::Seat(seat), 64);
+                *served.entry(seat).or_default() += 1;
+            }
+        }
+    }
+    assert!(served[&299] >= 10 && served.values().sum::<u32>() < 4000, "{}", served[&299]);
+}
