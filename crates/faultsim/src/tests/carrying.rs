@@ -5,6 +5,7 @@ use crate::{
     Millis, Outcome, Plan, Summary,
     cargo::Cargo,
     liar::Lies,
+    load::Kind,
     network::{LineFault, Weather},
     plan::{Aftermath, FOR_GOOD, Fault, Traffic},
     run,
@@ -49,10 +50,11 @@ fn one_honest_holder_feeds_disputes_beside_a_third_that_lies_about_the_bytes() {
 #[test]
 fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
     let traffic = Traffic { scenario: "traffic.work = '200ms'".into(), ..Traffic::default() };
-    let bare = Plan { traffic, ..plan(7, 20_000, Vec::new()) };
-    let rejections = run(&bare).unwrap().rejections;
-    let summary = recovers(&Plan { cargo: Some(Cargo { withheld_for: 45_000, ..LONG }), ..bare });
-    assert_eq!(summary.rejections, rejections, "{summary:?}");
+    // A slandered block is rejected only if its slanderer is among the first to run it.
+    let last_blocks = [Kind::Covered, Kind::Good, Kind::Bad].map(|kind| (0, kind)).into();
+    let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
+    let summary = recovers(&Plan { traffic, cargo, last_blocks, ..plan(7, 20_000, Vec::new()) });
+    assert_eq!(summary.rejections, 2, "only the two invalid blocks: {summary:?}");
     // The last bytes come at most 45 s after the healing.
     assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
 }
