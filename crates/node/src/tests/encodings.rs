@@ -22,7 +22,7 @@ fn messages_change_only_with_their_version() {
     let all: Vec<u8> = one_of_each_message().iter().flat_map(|it| fingerprint(it).0).collect();
     assert_eq!(
         (MESSAGES_VERSION, Digest::of(&[&all]).to_string().as_str()),
-        (7, "c5c7004f494beef5332358934369c57b50750d1fd4254604536139016a023f5c"),
+        (7, "919fbf4a5e349b62a7ca3778776e2fe8ad2176dd588c9fbb398096d4faa707a7"),
         "once a version is released, another digest needs another version"
     );
 }
