@@ -39,10 +39,14 @@ Five places each decided a part of whether a failure counts: `preparer::failure`
 
 Only the chosen ones were built.
 
+## A mistake on the way
+
+The check `chain-faults` failed on my first version, for `drop sleep` on two lanes. A lane without a worker gives its blocks back, unless the block's run was lost with that worker, and a stall no longer looked like that. So a sleeping block went from lane to lane every 5 s, with no rest and no memory of how long it had been stuck, and the validator never said so. Now any failure that costs the worker keeps the block with its lane. `a_block_that_has_cost_a_lane_its_worker_waits_for_the_new_one` failed without that.
+
 ## What it costs
 
 - A block on which the executor always returns an error or sleeps gets no verdict. It was rejected after 30 s or 4 s, and now it is shown as stuck and lapses after five minutes.
-- A sleeping block is tried again, for 4 s and a worker each time: after 8 s, after 16 s, and then up to every 30 s, on idle lanes only.
+- A sleeping block is tried again, for 4 s and a worker each time. It rests for twice what it has wasted, up to 30 s, and its shard goes last meanwhile.
 - Code that crashes the compiler is rejected after 30 s, and not at once.
 
 ## What is left

@@ -175,21 +175,26 @@ fn a_lane_without_a_worker_leaves_its_blocks_to_the_others_whenever_it_loses_tha
     }
 }
 
+/// Another lane would know nothing of its rests, or of how long it has been stuck.
 #[test]
 fn a_block_that_has_cost_a_lane_its_worker_waits_for_the_new_one() {
-    let duties = [duty(DutyKind::Check, 0, 500_000)];
-    let mut lanes = lanes(2, &duties);
-    lanes[0].script().crashes = 1;
-    for _ in 0..=30 {
-        take_turns(&mut lanes);
-        for bench in &mut lanes {
-            bench.now_us += SECOND;
-            bench.assign(&duties);
+    for stalls in [false, true] {
+        let duties = [duty(DutyKind::Check, 0, 500_000)];
+        let mut lanes = lanes(2, &duties);
+        lanes[0].script().crashes = 1;
+        lanes[0].script().stalls = stalls;
+        for _ in 0..=30 {
+            take_turns(&mut lanes);
+            for bench in &mut lanes {
+                bench.now_us += SECOND;
+                bench.assign(&duties);
+            }
         }
+        assert_eq!(begun(&lanes), [vec![0], vec![]]);
+        lanes[0].script().has_no_worker = false;
+        lanes[0].only_reading();
+        assert_eq!(begun(&lanes), [vec![0, 0], vec![]]);
     }
-    lanes[0].script().has_no_worker = false;
-    lanes[0].only_reading();
-    assert_eq!(begun(&lanes), [vec![0, 0], vec![]]);
 }
 
 #[test]
