@@ -9,6 +9,7 @@
 //!   other block, but the same one can be sent again.
 //!   - It then has its reports and held objections again, and no votes. Its new order is one of its
 //!     height's windows, so a lapse gives liars no further try.
+//!   - A reading counts only if it names the block's new *ballot*, so no old one can be logged again.
 //!   - The ledger keeps 65,536 such blocks and reports. Beyond that, the shard that has
 //!     most loses its oldest block. A block is also lost if a key that has reported on it is
 //!     retired. The slot of a lost block stays closed, so that no report is ever undone.

@@ -37,8 +37,9 @@ fn standing(net: &Net, block: Manifest) -> Admissibility {
 }
 
 fn all_read(net: &mut Net, blocks: &[Manifest], reading: Reading) -> Effects {
-    let votes =
-        |it: &Manifest| (0..30).map(|id| read(id, it.reference(), reading)).collect::<Vec<_>>();
+    let votes = |it: &Manifest| {
+        (0..30).map(|id| read(id, net.ledger.ballot(it.reference()), reading)).collect::<Vec<_>>()
+    };
     net.log(&Vec::from_iter(blocks.iter().flat_map(votes)))
 }
 

@@ -135,7 +135,7 @@ fn a_report_from_before_a_lapse_binds_the_block_when_it_is_sent_again() {
         let held = Refusal::MayNotOpen.into();
         assert_eq!(standings, [Admissibility::Repeat, Admissibility::Conflicting, held]);
         let again = net.log(&[&second_versions[..], &[Entry::Block(signed(sent))]].concat());
-        let expected = [Admissibility::Conflicting, held, Admissibility::Admissible];
+        let expected = [Admissibility::Conflicting, held, Admissibility::Late];
         assert_eq!((&again.admissions[..3], again.counted), (&expected[..], vec![]));
     }
     assert_eq!(all_read(&mut net, 3..10, block, valid(400)).opened, [block]);
@@ -162,6 +162,26 @@ fn no_vote_from_before_a_lapse_helps_to_accept_a_block() {
         let verdicts = all_read(&mut net, 0..3, reference, valid(100)).verdicts;
         assert_eq!(verdicts[0].decision, Decision::Accept);
     }
+}
+
+/// A lying leader has kept them, and logs the block while its producer is away.
+#[test]
+fn readings_from_before_a_lapse_cannot_be_logged_again() {
+    let mut net = Net::new(4, 1, 3);
+    let (reference, mut kept) = (net.submit(), Vec::new());
+    for _ in 0..2 {
+        let ballot = net.ledger.ballot(reference);
+        kept.extend([0, 1].map(|id| read(id, ballot, valid(100))));
+        net.log(&kept);
+        assert_eq!(net.open(reference).readings.len(), 2);
+        all_lack(&mut net, 2..4, reference);
+        let_lapse(&mut net, reference);
+        send(&mut net, block(0, 0));
+        assert_eq!(net.log(&kept).read, []);
+    }
+    let own = read(0, net.ledger.ballot(reference), valid(100));
+    assert_eq!(all_read(&mut net, 1..4, reference, valid(100)).verdicts[0].block(), reference);
+    assert_eq!(net.log_one(own), Admissibility::Late);
 }
 
 #[test]
