@@ -75,6 +75,7 @@ impl Ledger {
     /// Keys and addresses are the committee's business. An operator's record outlasts its keys, or a
     /// liar could rotate out of it.
     fn enact(&mut self, change: &Change) {
+        self.legacy.old_keys.note(change, self.now_us);
         match *change {
             Change::Seat { validator, .. } | Change::AddSeat { validator, .. } => {
                 self.unseat(validator);

@@ -1,9 +1,9 @@
 //! What blocks that were open at a handover began with, kept until they have their verdicts (G6).
 
 use crate::{OpenBlock, blocks::Blocks, roster::take_share, rulebook::FormerRules};
-use lattice_protocol::{BlockRef, Rules, ValidatorId, Work};
+use lattice_protocol::{BlockRef, Change, Rules, ValidatorId, Work};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Legacy {
@@ -13,6 +13,32 @@ pub(crate) struct Legacy {
     pub last_work: BTreeMap<ValidatorId, Work>,
     /// The log time until which lanes signed plain reports. It is 0 unless the network began before protocol 5.
     pub plain_until_us: u64,
+    pub old_keys: OldKeys,
+}
+
+/// D6: the keys that may date from when lanes signed plain reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OldKeys {
+    pub validators: BTreeSet<ValidatorId>,
+    /// By shard, with the log time until which the key could log blocks.
+    pub producers: BTreeMap<u16, u64>,
+}
+
+impl OldKeys {
+    /// Whether a lane of that time may have signed a plain report on this block, in a batch that was lost.
+    pub fn may_have_met(&self, validator: ValidatorId, open: &OpenBlock) -> bool {
+        self.validators.contains(&validator)
+            && self.producers.get(&open.block.shard).is_some_and(|&us| open.logged_us <= us)
+    }
+
+    pub fn note(&mut self, change: &Change, now_us: u64) {
+        if let Some(validator) = change.retires_keys() {
+            self.validators.remove(&validator);
+        }
+        if let Change::Producer { shard, .. } | Change::AddShard { shard, .. } = *change {
+            self.producers.entry(shard).and_modify(|until_us| *until_us = now_us.min(*until_us));
+        }
+    }
 }
 
 /// An operator that has lost its seat, and still answers for its reports.

@@ -1,7 +1,7 @@
 //! Blocks that an earlier protocol left open, at any age and with a third still down.
 
 use crate::{
-    changes::{approvals, arrivals, seat},
+    changes::{approvals, arrivals, keys, pass_motion, seat},
     harness::*,
 };
 use lattice_frozen::{
@@ -275,7 +275,9 @@ fn after_an_old_objection(was_counted: bool) -> Verdict {
     assert_eq!(verdict.slashed, [0; 0], "an honest lane is slashed");
     assert!(!verdict.disputed && (0..4).all(|it| net.benched(it).is_none()));
 
-    // Blocks that are logged from now on have their disputes.
+    // Blocks that a new producer key logs have their disputes.
+    pass_motion(&mut net, &[Change::Producer { shard: 1, key: HexBytes([1; 32]) }]);
+    net.ledger.govern(64, &[]);
     net.submit();
     let (later, _, objector) = net.disputed(Class::Short);
     let ended = net.report_all(&net.unreported(later), later, valid(400).guarded()).verdicts;
@@ -310,19 +312,57 @@ fn an_old_dispute_without_an_objection_is_decided_by_the_votes() {
     }
 }
 
-/// The block is first logged after the upgrade. An old lane may have signed the timeout for a batch that
-/// was lost, or a liar may have signed it just now: the bytes are the same, and the liar must be slashed.
-#[test]
-#[should_panic(expected = "an honest lane is slashed")]
-fn known_issue_k3_an_old_lanes_report_for_a_lost_batch_slashes_no_one() {
+/// On a network that has just left protocol 4, with no block open.
+fn after_plain_lanes() -> Net {
     let mut net = Net::cold(rules(4, 1, 1));
     let mut old = inherit(&rules(4, 1, 1), 5, Vec::new());
     old.open_blocks.clear();
     net.ledger = Inheritance::from(old).into();
     net.wait(1);
-    let (block, _, objector) = net.disputed(Class::Short);
-    let verdicts = net.report_all(&net.unreported(block), block, valid(400).guarded()).verdicts;
-    assert!(!verdicts[0].slashed.contains(&objector), "an honest lane is slashed");
+    net
+}
+
+/// Those slashed when validator 3 objects to a good block, which must be accepted.
+fn slashed_for_an_objection(net: &mut Net, block: BlockRef) -> Vec<ValidatorId> {
+    net.log(&[report(3, block, timeout())]);
+    let mut verdicts = net.read_all(&[0, 1, 2], block, valid(400)).verdicts;
+    verdicts.extend(net.report_all(&[0, 1, 2], block, valid(400).guarded()).verdicts);
+    let verdict = verdicts.pop().unwrap_or_else(|| net.verdict_within(20));
+    assert_eq!(verdict.decision, Accept);
+    verdict.slashed
+}
+
+/// The block is first logged after the upgrade. An old lane may have signed the timeout for a batch that
+/// was lost, or a liar may have signed it just now: the bytes are the same.
+#[test]
+fn an_old_lanes_report_for_a_lost_batch_slashes_no_one() {
+    let mut net = after_plain_lanes();
+    let block = net.submit();
+    assert_eq!(slashed_for_an_objection(&mut net, block), [0; 0], "an honest lane is slashed");
+    assert_eq!(net.benched(3), None);
+}
+
+#[test]
+fn a_new_key_on_either_side_makes_a_plain_report_count_again() {
+    let producer = |shard| Change::Producer { shard, key: HexBytes([1; 32]) };
+    for (change, slashed) in
+        [(keys(3, 0), &[3][..]), (producer(0), &[3]), (keys(2, 0), &[]), (producer(2), &[])]
+    {
+        let mut net = after_plain_lanes();
+        pass_motion(&mut net, std::slice::from_ref(&change));
+        net.ledger.govern(64, &[]);
+        let block = net.submit();
+        assert_eq!(slashed_for_an_objection(&mut net, block), slashed, "{change:?}");
+    }
+}
+
+#[test]
+fn a_new_producer_key_changes_nothing_for_a_block_that_the_old_one_has_logged() {
+    let mut net = after_plain_lanes();
+    let block = net.submit();
+    pass_motion(&mut net, &[Change::Producer { shard: 0, key: HexBytes([1; 32]) }]);
+    net.ledger.govern(64, &[]);
+    assert_eq!(slashed_for_an_objection(&mut net, block), [0; 0]);
 }
 
 /// Encodes as the entries of protocols 3 to 6 did, in which a block had no parts.
