@@ -11,7 +11,8 @@
 //!   - If seats are added or vacated, it gets a new order, and at least the new rules' margin. If
 //!     keys come that can still report, its dispute gets a new window, or at least 12 s more if it
 //!     has its quorum. If the handover takes away a quorum that was 12 s old, the new window lasts
-//!     beyond those 12 s only while one of them has yet to report.
+//!     beyond those 12 s only while one of them has yet to report. A dispute whose reports accepted
+//!     its block, and no longer do, gets a whole window.
 //!   - A plain report *binds* its author, and so does a guarded one that is too short to refute a
 //!     bad block's backers. A handover waits another 64 heights while a report on an open block
 //!     binds one of its leavers. They can make no more such reports on blocks logged since it was
@@ -25,8 +26,8 @@
 //!     adds 1 to `n`.
 
 use crate::{Band, Ledger, OpenBlock, PATIENCE_US, Phase, Vote, closing};
-use lattice_protocol::{Change, Reading, Rules, Signers, ValidatorId};
-use lattice_rules::{Span, refutes, sampling::Order};
+use lattice_protocol::{Change, Decision, Reading, Rules, Signers, ValidatorId};
+use lattice_rules::{Span, judge, refutes, sampling::Order};
 use std::sync::Arc;
 
 impl OpenBlock {
@@ -52,6 +53,10 @@ impl OpenBlock {
             dispute.quorum_us = has_quorum.then(|| dispute.quorum_us.unwrap_or(now_us));
         }
         self.resized_rules = Some(rules.into());
+    }
+
+    fn is_accepted_by_its_reports(&self, rules: &Rules) -> bool {
+        self.dispute().is_some() && judge(rules, &self.evidence).decision == Decision::Accept
     }
 
     /// Its quorum is so old that all who stay have had their time.
@@ -86,12 +91,20 @@ impl Ledger {
         let windows = self.windows();
         for (nth, block) in self.open_references().iter().enumerate() {
             let rules = &self.rules_for_present_seats(&self.blocks[block]);
+            let was_won = self.blocks[block].is_accepted_by_its_reports(self.rules_for(block));
             let have_all_had_time = self.blocks[block].has_long_had_its_quorum(now_us);
             if self.blocks[block].order.seats != *seats {
                 self.blocks.get_mut(block).redraw(rules, windows.order(nth), now_us);
             }
             if newcomers.iter().any(|&id| !self.blocks[block].is_done_with(id)) {
                 self.blocks.get_mut(block).await_newcomers(rules, have_all_had_time, now_us);
+            }
+            // A quorum of the larger set may be too few to refute the objectors.
+            if was_won
+                && !self.blocks[block].is_accepted_by_its_reports(self.rules_for(block))
+                && let Phase::Disputed(dispute) = &mut self.blocks.get_mut(block).phase
+            {
+                dispute.deadline_us = dispute.deadline_us.max(now_us + rules.window_us);
             }
         }
     }

@@ -169,6 +169,29 @@ fn a_won_dispute_waits_for_the_parent_without_lanes_and_slashes_however_that_end
     }
 }
 
+/// Four reports are still a quorum of five, but only three of them refute the objector.
+#[test]
+fn a_won_dispute_that_a_growth_undoes_gives_the_newcomer_a_whole_window() {
+    let (mut net, blocks) = (Net::new(4, 1, 2), chain(FIRST, 2));
+    net.ledger = net.ledger.with_heads(&[(0, FIRST)].into());
+    let [parent, child] = [0, 1].map(|nth| blocks[nth].reference());
+    send(&mut net, &blocks);
+    net.log(&[0, 1, 2].map(|id| lacks(id, parent)));
+    net.log(&[report(3, child, timeout())]);
+    net.read_all(&[0, 1, 2], child, valid(400));
+    net.report_all(&[0, 1, 2], child, valid(400).guarded());
+    net.wait(60);
+    assert!(net.open(child).awaits_parent());
+    pass_motion(&mut net, &[crate::seats::add(4)]);
+    net.ledger.govern(64, &[]);
+    assert_eq!(net.ledger.seats().count(), 5);
+    (0..25).for_each(|_| assert_eq!(endings(&net.wait(1)), []));
+    net.log(&[guarded(4, child, valid(400))]);
+    let effects = net.read_all(&[0, 1, 2, 4], parent, valid(400));
+    assert_eq!(endings(&effects), [(1, "accept"), (2, "accept")]);
+    assert_eq!(effects.verdicts[1].slashed, [3]);
+}
+
 #[test]
 fn an_orphans_objection_gets_its_dispute_and_its_descendants_do_not_wait_for_that() {
     let (mut net, blocks) = (linked(), chain(FIRST, 3));
