@@ -17,3 +17,4 @@ Her status has her height and verdicts, and the survey tells what to do with the
 **Cost.** A letter or two with each of her calls, and a sync every 6 s.
 
 **Tests.** `a_newcomer_is_a_witness_and_a_founder_can_go_on_from_its_folder` failed with "they have gone on without its verdicts" while she showed no certificates. `a_newcomer_that_holds_more_is_a_doubt_and_no_supplier` covers the survey.
+On real processes the command now refuses, whether or not she is asked. With a validator on a copy of her folder it kept 54 of 54 verdicts. A second tester's script, in which the validators went on from snapshots, now sees them wait.
