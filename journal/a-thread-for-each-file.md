@@ -51,6 +51,7 @@ That limit was not measured.
 
 - `a_backlog_of_writes_takes_a_few_threads_and_holds_up_no_read_and_no_archive` in the store's `means.rs`.
 - `the_first_helper_is_there_before_any_work_and_a_backlog_starts_no_more_than_the_most` in `process`.
+- The three tests of `means.rs` failed with the old behaviour put back.
 - Both testers' scripts pass. With the disk frozen the node went from 21 to 22 threads.
 
 No test refuses a thread to a name's look-up or to the handovers' check.

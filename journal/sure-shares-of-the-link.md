@@ -43,3 +43,6 @@ The node's own messages are taken first, with no accounting. A fragment no longe
 ## On real nodes
 
 Beside the four askers, the block with 1 MiB was accepted after 1.5 s. That was one run of the tester's script, on the debug build.
+
+The script with 562 validators ran once. All three disputed blocks were accepted with 376 reports, and each objector was slashed. That proves little.
+The host had no idle cores, so the faulty seats sent 0.1 to 2.6 MB/s where they had sent 5.5, and the verdicts took 39 to 60 s. The tester had seen 0.7.0 pass on busy cores too.
