@@ -39,3 +39,14 @@ fn integers_are_described_with_their_sign_and_width() {
     assert_eq!(formats, ["uint16", "uint32", "uint64"]);
     assert!(!description.to_string().contains(r#""format":"int"#));
 }
+
+#[test]
+fn each_route_on_which_a_follower_passes_on_an_unproved_word_lists_its_202() {
+    let description: Value = serde_json::from_str(&lattice_api::openapi()).unwrap();
+    let submissions = ["blocks", "reports", "motions", "proposals", "approvals", "arrivals"];
+    let routes = submissions.map(|it| (it, "post")).into_iter();
+    for (path, method) in routes.chain([("blocks/{shard}/{slot}", "get")]) {
+        let answers = &description["paths"][format!("/v1/{path}")][method]["responses"];
+        assert!(answers["202"]["content"].is_object(), "{path}");
+    }
+}

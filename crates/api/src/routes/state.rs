@@ -105,6 +105,7 @@ pub async fn list_open_blocks(
     params(("shard" = u16, Path), ("slot" = u32, Path), CurrentQuery),
     responses(
         (status = 200, description = "Open or final", body = Progress),
+        (status = 202, description = "From a follower, with `current`: an upstream's account of an open block, which has no proof", body = Progress),
         (status = 404, description = "`not-found`: it is not in the log, or has lapsed", body = ErrorBody),
     ),
 )]
