@@ -16,6 +16,7 @@ use axum::{
 };
 use lattice_protocol::{Content, Decision, Manifest, Verdict};
 use serde::Deserialize;
+use std::sync::Arc;
 use utoipa::ToSchema;
 
 /// Which of a block's bytes.
@@ -86,7 +87,7 @@ impl Download {
         if is_known {
             return Ok((StatusCode::NOT_MODIFIED, headers).into_response());
         }
-        let room = desk.shares.transfers.download(client, self.content.bytes())?;
+        let room = Arc::new(desk.shares.transfers.download(client, self.content.bytes())?);
         // A producer chose the bytes, so no browser may take them for a page.
         let kind =
             [(CONTENT_TYPE, "application/octet-stream"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];

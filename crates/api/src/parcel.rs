@@ -5,7 +5,7 @@
 use crate::{
     limits::{self, BODY_TIMEOUT},
     routes::extract::{Query, Submission},
-    server::Peer,
+    server::{Peer, Room},
     source::Desk,
     wire::{ErrorBody, ErrorCode},
 };
@@ -18,10 +18,14 @@ use futures::StreamExt;
 use lattice_protocol::{Content, MAX_CONTENT_BYTES, Manifest, Signed};
 use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 pub const BLOCK_HEADER: &str = "lattice-block";
+/// The header with which a follower asks for the receipt as soon as the bytes are stored (RFC 7240). It can
+/// then tell an upload that is slow from one whose receipt is held.
+const AT_ONCE: (&str, &str) = ("prefer", "respond-async");
 
 /// What the body holds. Data and code lie end to end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -48,6 +52,8 @@ pub struct WithQuery {
 pub struct Parcel {
     pub block: Signed<Manifest>,
     pub unread: Option<Unread>,
+    /// Its sender does not want the receipt held back.
+    pub is_hurried: bool,
 }
 
 /// The bytes that come with a block.
@@ -64,6 +70,8 @@ pub struct Unread {
 pub struct Load {
     with: With,
     bytes: Bytes,
+    /// Its sender's, at a server.
+    room: Option<Arc<Room>>,
 }
 
 /// If it is dropped unread, the rest is thrown away as it comes. Many clients read no answer before they
@@ -113,13 +121,14 @@ impl<S: Send + Sync> FromRequest<S> for Parcel {
     async fn from_request(request: Request, state: &S) -> Result<Self, ErrorBody> {
         let (mut head, body) = request.into_parts();
         let query = Query::<WithQuery>::from_request_parts(&mut head, state).await;
+        let is_hurried = head.headers.get(AT_ONCE.0).is_some_and(|it| it == AT_ONCE.1);
         let Some(header) = head.headers.get(BLOCK_HEADER) else {
             if query?.0.with.is_some() {
                 return Err(bad("`with` needs the signed block in the header Lattice-Block"));
             }
             let Submission(block) =
                 Submission::from_request(Request::from_parts(head, body), state).await?;
-            return Ok(Self { block, unread: None });
+            return Ok(Self { block, unread: None, is_hurried });
         };
         let stated = body.size_hint().exact();
         let body = Drained::new(body, head.headers.contains_key(EXPECT));
@@ -136,7 +145,7 @@ impl<S: Send + Sync> FromRequest<S> for Parcel {
         // An empty body is refused last, since a follower sends one to hear of any other refusal.
         match stated.map(|it| it as usize).filter(|&it| it != 0 && it != unread.length()) {
             Some(stated) => Err(unread.misfit(stated)),
-            None => Ok(Self { block, unread: Some(unread) }),
+            None => Ok(Self { block, unread: Some(unread), is_hurried }),
         }
     }
 }
@@ -153,7 +162,7 @@ impl Unread {
     /// A request with this gets the refusal that one with the bytes would get before they are read, or else
     /// `bad-request`. Nothing is stored or logged.
     pub fn without_bytes(&self) -> Load {
-        Load { with: self.with, bytes: Bytes::new() }
+        Load { with: self.with, bytes: Bytes::new(), room: None }
     }
 
     fn misfit(&self, length: usize) -> ErrorBody {
@@ -174,9 +183,9 @@ impl Unread {
         // On the HTTP thread, where each chunk costs no change of threads.
         let read = tokio::spawn(async move {
             let bytes = self.read(|bytes| shares.transfers.widen(&mut room, sender, bytes)).await?;
-            Ok::<_, ErrorBody>((room.cover(bytes.into()), self))
+            Ok::<_, ErrorBody>((Bytes::from(bytes), room, self))
         });
-        let (bytes, Self { with, parts, .. }) = read.await.map_err(ErrorBody::internal)??;
+        let (bytes, room, Self { with, parts, .. }) = read.await.map_err(ErrorBody::internal)??;
         let mut at = 0;
         for (name, content) in parts {
             let found = Content::of(&bytes[at..at + content.bytes()]).expect("it has a length");
@@ -188,7 +197,7 @@ impl Unread {
             }
             at += content.bytes();
         }
-        Ok(Load { with, bytes })
+        Ok(Load { with, bytes, room: Some(room.into()) })
     }
 
     async fn read(
@@ -229,17 +238,27 @@ impl Load {
             (Some(data), None) => (With::Data, data),
             (None, code) => (With::Code, code?),
         };
-        Some(Self { with, bytes })
+        Some(Self { with, bytes, room: None })
     }
 
-    /// For one that has been checked against this block.
+    /// For one that has been checked against this block. Each holds the sender's room.
     pub(crate) fn parts(&self, block: &Manifest) -> Vec<(Content, Bytes)> {
-        let mut rest = self.bytes.clone();
+        let whole = || self.bytes.clone();
+        let mut rest = self.room.clone().map_or_else(whole, |room| room.cover(whole()));
         let parts = self.with.parts_of(block).into_iter().flatten();
         parts.map(|(_, content)| (content, rest.split_to(content.bytes()))).collect()
     }
 
-    /// Fills in a `POST /v1/blocks`.
+    pub fn length(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// [`Self::attach`], for a sender that does not want the receipt held back.
+    pub fn hand_over(&self, block: &Signed<Manifest>, request: RequestBuilder) -> RequestBuilder {
+        self.attach(block, request).header(AT_ONCE.0, AT_ONCE.1)
+    }
+
+    /// Fills in a `POST /v1/blocks`. The request does not hold the sender's room.
     pub fn attach(&self, block: &Signed<Manifest>, request: RequestBuilder) -> RequestBuilder {
         let block = serde_json::to_string(block).expect("its keys are strings");
         request.header(BLOCK_HEADER, block).query(&[("with", self.with)]).body(self.bytes.clone())

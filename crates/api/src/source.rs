@@ -3,7 +3,7 @@
 
 use crate::{
     history::Proved,
-    limits::{Capacity, MEASURE_TIMEOUT},
+    limits::{Allowance, Capacity, MEASURE_TIMEOUT},
     server::{Admission, BulkReader, Leases, Peer, Transfers, Weight},
     shards::Shards,
     ticker::{Ticker, ensure_moving},
@@ -52,11 +52,16 @@ pub struct Desk {
     pub(crate) shares: Arc<Shares>,
 }
 
+/// Requests that are held for a block's ancestors. An address gets half, which leaves the ancestors most of
+/// its connections here, and most of its places at a follower.
+const WAITING_CHILDREN: Allowance = Allowance { capacity: 96, reserved_share: 4 };
+
 /// What all clients of one server share.
 pub struct Shares {
     pub admission: Arc<Admission>,
     pub event_streams: Leases,
     waiting_reads: Leases,
+    pub(crate) waiting_children: Leases,
     pub(crate) transfers: Transfers,
     pub ticker: Ticker,
     pub shards: Shards,
@@ -70,6 +75,7 @@ impl Shares {
             admission: Arc::new(Admission::new(capacity)),
             event_streams: Leases::new(capacity.event_streams),
             waiting_reads: Leases::new(capacity.waiting_reads()),
+            waiting_children: Leases::new(WAITING_CHILDREN),
             transfers: Transfers::default(),
             ticker: Ticker::default(),
             shards: Shards::default(),

@@ -4,7 +4,7 @@
 //!
 //! | One upstream | The other | The follower |
 //! |---|---|---|
-//! | 202 without a `hint` | Anything | The same |
+//! | 202 without a `hint` | Anything | The same, with `lacks_bytes` if either says so |
 //! | 503 `busy` | Anything | 503 `busy` |
 //! | 403, 404 `unknown-block`, 409 or 422 | The same `code` | That refusal |
 //! | Such a refusal | Anything else, or nothing | 503 `catching-up` |
@@ -33,6 +33,11 @@ impl Reply {
     pub fn word(&self) -> Option<Hint> {
         Some(self.hint.unwrap_or(self.own)).filter(|it| it.status != Outcome::Pending)
     }
+
+    pub fn without_word(self) -> Self {
+        let pending = Hint { status: Outcome::Pending, conflicting: false, uncertain: false };
+        self.word().map_or(self, |_| pending.into())
+    }
 }
 
 impl From<Hint> for Reply {
@@ -46,9 +51,12 @@ fn repeated(word: Hint) -> Hint {
     Hint { status, ..word }
 }
 
-pub fn unanswered() -> ErrorBody {
-    ErrorCode::CatchingUp
-        .because("this follower's upstreams give different answers, or none; send it again")
+pub fn unanswered<T>(answers: &[Result<T, Failure>]) -> ErrorBody {
+    let failures = answers.iter().filter_map(|it| it.as_ref().err());
+    let causes = String::from_iter(failures.map(|it| format!(". Of one, {it}")));
+    ErrorCode::CatchingUp.because(format!(
+        "this follower's upstreams give different answers, or none; send it again{causes}"
+    ))
 }
 
 /// Other failures are about the upstream, which may have taken the request all the same.
@@ -70,10 +78,12 @@ pub fn unanimous<T>(answers: &[Result<T, Failure>], code: ErrorCode) -> Option<E
 
 /// There is an answer for each upstream that was asked.
 pub fn agreed(answers: &[Result<Reply, Failure>]) -> Result<Reply, ErrorBody> {
+    let unanswered = || unanswered(answers);
     let words = Vec::from_iter(answers.iter().flatten().filter_map(Reply::word));
     let refusals = Vec::from_iter(answers.iter().filter_map(refusal));
     if let Some(&pending) = answers.iter().flatten().find(|it| it.word().is_none()) {
-        return Ok(pending);
+        let lacks_bytes = answers.iter().flatten().any(|it| it.lacks_bytes);
+        return Ok(Reply { lacks_bytes, ..pending });
     }
     if let Some(&busy) = refusals.iter().find(|it| it.code == ErrorCode::Busy) {
         return Err(busy.clone());

@@ -4,15 +4,18 @@ use crate::{
     follower::Follower,
     forwarding::{Among, Route},
     receipts::Sender,
+    timers::{FETCH_OVERDUE, OVERTAKEN_FOR},
     upstream::{Failure, bytes},
 };
 use axum::{Extension, body::Bytes, extract::State, http::HeaderMap, response::Response};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_api::{
     BlockPart, Desk, Download, NoKeys, Path, Query, Source,
     wire::{ErrorBody, ErrorCode},
 };
 use lattice_protocol::Content;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout};
 
 pub async fn get_block_bytes(
     State(follower): State<Arc<Follower>>,
@@ -36,7 +39,8 @@ pub async fn get_block_bytes(
     download.answer((&desk, client, &request), fetch).await
 }
 
-/// One upstream at a time, since the bytes prove themselves. No one upstream's word is final.
+/// One upstream is enough, since the bytes prove themselves. The other is asked once that one has failed or is
+/// overdue. No one upstream's word is final.
 async fn fetch(
     follower: &Follower,
     (uri, via, Extension(client)): Sender,
@@ -44,10 +48,26 @@ async fn fetch(
 ) -> Result<Bytes, ErrorBody> {
     let route = Route::choose(follower, &via, Among::Any)?;
     let _place = follower.places.await_for_bytes(client).await?;
-    let (mut expired, mut has_failed) = (None, false);
-    for (upstream, request) in route.each(|upstream| upstream.get(uri.path())) {
-        match bytes(request, content.bytes()).await {
-            Ok(bytes) if Content::of(&bytes) == Some(content) => return Ok(bytes.into()),
+    let mut requests = route.each(|upstream| upstream.get(uri.path()));
+    requests.sort_by_cached_key(|(upstream, _)| {
+        upstream.overtaken_at.lock().filter(|at| at.elapsed() < OVERTAKEN_FOR)
+    });
+    let (first, mut awaited) = (requests[0].0, FuturesUnordered::new());
+    let overdue = FETCH_OVERDUE + Duration::from_secs(content.bytes() as u64) / (1 << 20);
+    let (mut unasked, mut expired, mut has_failed) = (requests.into_iter(), None, false);
+    loop {
+        if let Some((upstream, request)) = unasked.next() {
+            awaited.push(bytes(request, content.bytes()).map(move |answer| (upstream, answer)));
+        }
+        let Ok(next) = timeout(overdue, awaited.next()).await else { continue };
+        let Some((upstream, answer)) = next else { break };
+        match answer {
+            Ok(bytes) if Content::of(&bytes) == Some(content) => {
+                if !std::ptr::eq(upstream, first) {
+                    *first.overtaken_at.lock() = Some(Instant::now());
+                }
+                return Ok(bytes.into());
+            }
             Ok(_) | Err(Failure::Garbled) => {
                 upstream.warn("has served false bytes", uri.path());
                 has_failed = true;

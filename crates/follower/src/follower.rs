@@ -6,6 +6,7 @@ use crate::{
     lengths::Lengths,
     places::Places,
     polling,
+    repeats::Repeats,
     snapshot::Openings,
     timers::{CONFIRMATION, STALLED_AFTER},
     upkeep,
@@ -44,6 +45,7 @@ pub struct Follower {
     pub(crate) space: SpaceWatch,
     pub(crate) started: Instant,
     pub(crate) places: Places,
+    pub(crate) repeats: Repeats,
     pub(crate) lengths: Lengths,
     pub(crate) rounds: Rounds,
     /// It has had all that was final at some moment since it started, or last stalled.
@@ -80,6 +82,7 @@ impl Follower {
             space: SpaceWatch::default(),
             started: Instant::now(),
             places: Places::default(),
+            repeats: Repeats::default(),
             lengths: Lengths::default(),
             rounds: Rounds::default(),
             has_caught_up: AtomicBool::new(false),

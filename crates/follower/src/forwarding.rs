@@ -5,25 +5,27 @@
 //! nor decide its answer.
 
 use crate::{
-    agreement::refusal,
+    agreement::{Reply, agreed, refusal},
     follower::Follower,
     places::Place,
-    timers::{HEARD_WITHIN, POLLS_APART},
-    upstream::{Failure, Upstream, json},
+    timers::{HEARD_WITHIN, LEAST_FORWARDING, POLLS_APART},
+    upstream::{Failure, Upstream},
 };
 use axum::{extract::FromRequestParts, http::request::Parts};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use lattice_api::{
-    Source,
+    Load, Source,
     wire::{ErrorBody, ErrorCode},
 };
+use lattice_protocol::{Manifest, Signed};
 use rand::seq::SliceRandom;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use std::{
-    collections::BTreeMap,
     convert::Infallible,
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 use tokio::time::{Instant, timeout};
 
@@ -131,52 +133,73 @@ impl<'a> Route<'a> {
         self.upstreams.iter().map(|&it| (it, request(it).header(VIA, &self.via))).collect()
     }
 
-    /// Each upstream's answer, but for dead ends. Once one has spoken, another that has stopped is
-    /// taken for silent. Beside an answer that `is_enough`, the other has [`HEARD_WITHIN`] in any case:
+    /// Each upstream's answer, but for dead ends. Beside one that `is_enough`, the other has [`HEARD_WITHIN`]:
     /// a validator that hears its peers but cannot reach them stays current, and holds each request.
     pub async fn ask<T: DeserializeOwned + Send + 'static>(
         &self,
         place: Option<Place>,
         request: impl Fn(&Upstream) -> RequestBuilder,
-        is_enough: impl Fn(&T) -> bool,
+        is_enough: impl Fn(&Result<T, Failure>) -> bool,
+    ) -> Result<Vec<Result<T, Failure>>, ErrorBody> {
+        let exchanges = self.each(request).into_iter().map(|(upstream, request)| {
+            let (place, exchange) = (place.clone(), upstream.exchange(request));
+            // It goes on when no one waits for it, or a quick liar could swallow the submission.
+            let ended = tokio::spawn(exchange.inspect(move |_| drop(place)));
+            ended.map(|it| it.unwrap_or_else(|stop| Err(Failure::Silent(stop.to_string()))))
+        });
+        self.gather(exchanges.collect(), is_enough, HEARD_WITHIN).await
+    }
+
+    /// The bytes need reach only one upstream, so the client does not wait for a slower one. That one has had
+    /// no say, so there is no hint then. The block's next repeat, which is short, asks both.
+    pub async fn upload(&self, block: &Signed<Manifest>, load: &Load) -> Result<Reply, ErrorBody> {
+        let requests = self.each(|upstream| load.hand_over(block, upstream.post("/v1/blocks")));
+        let exchanges = requests.into_iter().map(|(upstream, request)| {
+            upstream.uploads.clone().send(load.length(), upstream.exchange(request))
+        });
+        let is_enough = |answer: &Result<Reply, Failure>| {
+            answer.is_ok() || refusal(answer).is_some_and(|it| it.code == ErrorCode::Busy)
+        };
+        let answers = self.gather(exchanges.collect(), is_enough, LEAST_FORWARDING).await?;
+        let is_partial = answers.iter().any(|it| matches!(it, Err(Failure::Overdue)));
+        agreed(&answers).map(|reply| if is_partial { reply.without_word() } else { reply })
+    }
+
+    /// There is an exchange for each upstream. `patience` counts from their start.
+    async fn gather<T>(
+        &self,
+        exchanges: Vec<impl Future<Output = Result<T, Failure>>>,
+        is_enough: impl Fn(&Result<T, Failure>) -> bool,
+        patience: Duration,
     ) -> Result<Vec<Result<T, Failure>>, ErrorBody> {
         let (asked_at, one_has_spoken) = (Instant::now(), AtomicBool::new(false));
-        let (mut awaited, mut heard) = (FuturesUnordered::new(), BTreeMap::new());
-        for (rank, (upstream, request)) in self.each(request).into_iter().enumerate() {
-            let answer = hear(upstream, request, place.clone(), &one_has_spoken);
-            awaited.push(answer.map(move |answer| (rank, answer)));
+        let (mut awaited, mut answers) = (FuturesUnordered::new(), Vec::new());
+        for (rank, (upstream, exchange)) in self.upstreams.iter().zip(exchanges).enumerate() {
+            awaited.push(hear(upstream, exchange, &one_has_spoken).map(move |it| (rank, it)));
+            answers.push(Err(Failure::Overdue));
         }
         while !awaited.is_empty() {
             if let Ok(Some((rank, answer))) = timeout(POLLS_APART, awaited.next()).await {
-                heard.insert(rank, answer);
-            } else if asked_at.elapsed() > HEARD_WITHIN && heard.values().flatten().any(&is_enough)
-            {
+                answers[rank] = answer;
+            } else if asked_at.elapsed() > patience && answers.iter().any(&is_enough) {
                 break;
             }
         }
-        let mut answers = Vec::from_iter(heard.into_values());
         answers
             .retain(|it| !matches!(it, Err(Failure::Refused(it)) if it.code == ErrorCode::DeadEnd));
         if answers.is_empty() { Err(no_way(self.dead_end)) } else { Ok(answers) }
     }
 }
 
-async fn hear<T: DeserializeOwned + Send + 'static>(
+/// Once one has spoken, an upstream that has stopped is taken for silent.
+async fn hear<T>(
     upstream: &Upstream,
-    request: RequestBuilder,
-    place: Option<Place>,
+    exchange: impl Future<Output = Result<T, Failure>>,
     one_has_spoken: &AtomicBool,
 ) -> Result<T, Failure> {
-    let (asked_at, was_silent) = (Instant::now(), upstream.was_silent.clone());
-    // It goes on when no one waits for it, or a quick liar could swallow the submission.
-    let mut exchange = tokio::spawn(async move {
-        let (_place, answer) = (place, json(request).await);
-        was_silent.store(matches!(answer, Err(Failure::Silent(_))), Relaxed);
-        answer
-    });
+    let (asked_at, mut exchange) = (Instant::now(), pin!(exchange));
     loop {
-        if let Ok(ended) = timeout(POLLS_APART, &mut exchange).await {
-            let answer = ended.unwrap_or_else(|stop| Err(Failure::Silent(stop.to_string())));
+        if let Ok(answer) = timeout(POLLS_APART, &mut exchange).await {
             one_has_spoken.fetch_or(answer.is_ok() || refusal(&answer).is_some(), Relaxed);
             return answer;
         }

@@ -91,7 +91,9 @@ pub async fn reach_for(follower: &Arc<Follower>, via: &Via, client: Peer) -> Res
 }
 
 async fn ask(follower: &Follower, route: Route<'_>, place: Option<Place>) -> Result<(), ErrorBody> {
-    let is_proved = |claim: &Claim| claim.height <= follower.held().header().height;
+    let is_proved = |claim: &Result<Claim, _>| {
+        claim.as_ref().is_ok_and(|it| it.height <= follower.held().header().height)
+    };
     let claims = route.ask(place, |upstream| upstream.get("/v1/status?current=true"), is_proved);
     let claims = Vec::from_iter(claims.await?.into_iter().flatten().map(|claim| claim.height));
     _ = timeout(CLAIM_PATIENCE, follower.reach(claims.iter().copied().max().unwrap_or(0))).await;

@@ -1,20 +1,21 @@
-//! Refuses a body that is longer than the rules allow, before it is read.
+//! Finds out whether a body is to be read, before it is.
 //!
 //! A follower holds no proof of `longest_data`. So it asks its upstreams about each block that is longer than
-//! any that they have allowed. That costs a steady producer nothing.
+//! any that they have allowed. That costs a steady producer nothing. It also asks about each block that no key
+//! in force has signed, since only a validator can tell a former or a coming key from a false one.
 
 use crate::{
-    agreement::{Reply, unanimous},
+    agreement::{Reply, agreed, unanimous},
     follower::Follower,
     forwarding::{Among, Route, Via},
     places::Errand,
-    upstream::Upstream,
+    upstream::{Failure, Upstream},
 };
 use lattice_api::{
     Peer, Unread,
     wire::{ErrorBody, ErrorCode},
 };
-use lattice_protocol::{Entry, Manifest, Signed};
+use lattice_protocol::{Manifest, Signed};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// So few bytes are read about as quickly as a question is answered.
@@ -34,23 +35,31 @@ impl Lengths {
     }
 }
 
-/// For a block that is rightly signed. One upstream alone cannot have it refused.
-pub async fn ensure_allowed(
+fn wants_bytes(answer: &Result<Reply, Failure>) -> bool {
+    matches!(answer, Err(Failure::Refused(it)) if it.code == ErrorCode::BadRequest)
+}
+
+/// The block's answer, if no upstream wants its bytes. One upstream alone cannot have it refused.
+pub async fn answer_without_bytes(
     follower: &Follower,
-    (via, client): (&Via, Peer),
+    (via, client, errand): (&Via, Peer, Errand),
     block: &Signed<Manifest>,
     unread: &mut Unread,
-) -> Result<(), ErrorBody> {
+) -> Result<Option<Reply>, ErrorBody> {
     let (allowed, length) = (&follower.lengths.longest_allowed, unread.longest_part());
-    if length <= allowed.load(Relaxed).max(READ_UNASKED) {
-        return Ok(());
+    let is_signed = matches!(errand, Errand::Entry(_));
+    if is_signed && length <= allowed.load(Relaxed).max(READ_UNASKED) {
+        return Ok(None);
     }
     let (route, empty) = (Route::choose(follower, via, Among::Any)?, unread.without_bytes());
-    let place = follower.places.take(client, Errand::of(&Entry::Block(*block)))?;
+    let place = follower.places.take(client, errand)?;
     let request = |upstream: &Upstream| empty.attach(block, upstream.post("/v1/blocks"));
-    let answers = route.ask::<Reply>(Some(place), request, |_| true).await?;
-    if unanimous(&answers, ErrorCode::BadRequest).is_some() {
+    let answers = route.ask(Some(place), request, |it| it.is_ok() || wants_bytes(it)).await?;
+    if answers.iter().all(wants_bytes) {
         allowed.fetch_max(length, Relaxed);
     }
-    unanimous(&answers, ErrorCode::TooLarge).map_or(Ok(()), Err)
+    match is_signed || answers.iter().any(wants_bytes) {
+        true => unanimous(&answers, ErrorCode::TooLarge).map_or(Ok(None), Err),
+        false => agreed(&answers).map(Some),
+    }
 }

@@ -51,7 +51,7 @@ impl Errand {
 /// Each of a signer's requests holds a copy, and so does [`Places`].
 type Token = Arc<()>;
 
-/// Held until the last upstream has answered.
+/// Held until the last upstream has answered, or for an upload until its client has an answer.
 pub type Place = Arc<(Lease, Option<Token>)>;
 
 pub struct Places {

@@ -16,10 +16,10 @@ use axum::{
     routing::{MethodRouter, post},
 };
 use lattice_api::{
-    Desk, NoKeys, Parcel, Peer, Query, Source, Submission, closed_receipt,
+    Desk, NoKeys, Parcel, Peer, Query, Source, Submission, Unread, closed_receipt,
     wire::{ErrorBody, ErrorCode, Outcome, PetitionReceipt, Receipt, WaitsFor},
 };
-use lattice_protocol::{BlockRef, Digest, Entry, Petition, Report, Signed};
+use lattice_protocol::{BlockRef, Digest, Entry, Manifest, Petition, Report, Signed};
 use reqwest::RequestBuilder;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -65,24 +65,49 @@ pub async fn take_block(
     State(follower): State<Arc<Follower>>,
     Extension(desk): Extension<Desk>,
     sender: Sender,
-    Parcel { block, unread }: Parcel,
+    Parcel { block, unread, .. }: Parcel,
 ) -> Result<Response, ErrorBody> {
-    let (client, via) = (sender.2.0, sender.1.clone());
-    let body = async |is_signed: bool| {
-        let load = match unread.filter(|_| is_signed) {
-            Some(mut unread) => {
-                lengths::ensure_allowed(&follower, (&via, client), &block, &mut unread).await?;
-                Some(unread.receive(&desk, client).await?)
+    let (client, reference) = (sender.2.0, block.message.reference());
+    let ask = async |errand| {
+        let is_signed = matches!(errand, Errand::Entry(_));
+        let reply = match unread {
+            Some(unread) => {
+                upload(&follower, (&sender.1, client, errand), &desk, &block, unread).await?
             }
-            None => None,
+            None if is_signed && let Some(last) = follower.repeats.answer(reference) => {
+                return Ok(last);
+            }
+            None => forward(&follower, sender, errand, |it| it.json(&block)).await?,
         };
-        Ok(move |request: RequestBuilder| match &load {
-            Some(load) => load.attach(&block, request),
-            None => request.json(&block),
-        })
+        if is_signed {
+            follower.repeats.note(reference, reply);
+        }
+        Ok(reply)
     };
-    let entry = (Entry::Block(block), block.message.reference());
-    take(&follower, sender, entry, body).await.inspect_err(|it| follower.lengths.note_refusal(it))
+    let answer = take(&follower, (Entry::Block(block), reference), ask).await;
+    match &answer {
+        Ok(answer) if answer.status() == StatusCode::OK => follower.repeats.forget(reference),
+        Ok(_) => {}
+        Err(refusal) => follower.lengths.note_refusal(refusal),
+    }
+    answer
+}
+
+async fn upload(
+    follower: &Follower,
+    sender @ (via, client, errand): (&Via, Peer, Errand),
+    desk: &Desk,
+    block: &Signed<Manifest>,
+    mut unread: Unread,
+) -> Result<Reply, ErrorBody> {
+    if let Some(reply) = lengths::answer_without_bytes(follower, sender, block, &mut unread).await?
+    {
+        return Ok(reply);
+    }
+    let load = unread.receive(desk, client).await?;
+    let route = Route::choose(follower, via, Among::Any)?;
+    let _place = follower.places.take(client, errand)?;
+    route.upload(block, &load).await
 }
 
 pub async fn take_report(
@@ -91,16 +116,15 @@ pub async fn take_report(
     _: Query<NoKeys>,
     Submission(report): Submission<Signed<Report>>,
 ) -> Result<Response, ErrorBody> {
-    let body = async |_| Ok(|request: RequestBuilder| request.json(&report));
-    take(&follower, sender, (Entry::Report(report), report.message.block), body).await
+    let ask = async |errand| forward(&follower, sender, errand, |it| it.json(&report)).await;
+    take(&follower, (Entry::Report(report), report.message.block), ask).await
 }
 
-/// `body` is called only if the entry is to be forwarded, and is told whether a key in force has signed it.
-async fn take<Fill: Fn(RequestBuilder) -> RequestBuilder>(
+/// `ask` gives the upstreams' word, and is called only if no verdict settles the entry.
+async fn take(
     follower: &Follower,
-    sender: Sender,
     (entry, block): (Entry, BlockRef),
-    body: impl AsyncFnOnce(bool) -> Result<Fill, ErrorBody>,
+    ask: impl AsyncFnOnce(Errand) -> Result<Reply, ErrorBody>,
 ) -> Result<Response, ErrorBody> {
     let is_signed = follower.held().succession.current().verify_entry(&entry).is_ok();
     if is_signed && let Some(receipt) = proved_receipt(follower, &entry)?.filter(|it| !it.uncertain)
@@ -108,8 +132,7 @@ async fn take<Fill: Fn(RequestBuilder) -> RequestBuilder>(
         return Ok(receipt.into_response());
     }
     // Only a validator knows former keys, and the reports that an undisputed verdict leaves out.
-    let errand = if is_signed { Errand::of(&entry) } else { Errand::Unsigned };
-    let reply = forward(follower, sender, errand, body(is_signed).await?).await?;
+    let reply = ask(if is_signed { Errand::of(&entry) } else { Errand::Unsigned }).await?;
     let (hint, pending) = (reply.word(), Receipt::pending(block));
     if hint.is_none() {
         let Reply { waits_for, lacks_bytes, .. } = reply;

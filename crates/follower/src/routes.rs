@@ -108,8 +108,8 @@ async fn get_progress(
     let route = Route::choose(&follower, &via, Among::Any)?;
     let place = follower.places.take(client, Errand::Unsigned)?;
     let answers =
-        route.ask::<Progress>(Some(place), |upstream| upstream.get(&path), |_| true).await?;
-    let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(unanswered);
+        route.ask::<Progress>(Some(place), |upstream| upstream.get(&path), Result::is_ok).await?;
+    let refusal = unanimous(&answers, ErrorCode::NotFound).unwrap_or_else(|| unanswered(&answers));
     // A verdict is on its way here, and is not served before it is checked.
     let account = answers.into_iter().flatten().next().filter(|it| it.step != Step::Final);
     account.map(|it| (StatusCode::ACCEPTED, Json(it))).ok_or(refusal)

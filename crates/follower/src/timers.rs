@@ -37,6 +37,16 @@ pub const LEAST_FORWARDING: Duration = Duration::from_millis(250);
 pub const LEAST_FETCH: Duration = Duration::from_millis(40);
 /// For how long a request for bytes waits for a place. A reader that goes through blocks in turn is quicker than that rate.
 pub const PLACE_PATIENCE: Duration = Duration::from_secs(1);
+/// Between two repeats that are forwarded, of all the blocks that wait for their parents.
+pub const REPEATS_APART: Duration = Duration::from_millis(10);
+/// However many of them there are, each is forwarded this often.
+pub const LONGEST_REMEMBERED: Duration = Duration::from_secs(30);
+/// A validator does not hold an upload's receipt, so one that is answered within this shows that the line has room for another.
+pub const PROMPT_UPLOAD: Duration = Duration::from_millis(2500);
+/// A second upstream is asked for a block's bytes after this, and a second for each MiB.
+pub const FETCH_OVERDUE: Duration = Duration::from_millis(500);
+/// For so long, an upstream that the second one has overtaken is asked last.
+pub const OVERTAKEN_FOR: Duration = Duration::from_secs(10);
 pub const SCRUBS_APART: Duration = Duration::from_secs(1);
 pub const FLUSHES_APART: Duration = Duration::from_secs(30);
 /// Between two searches for verdicts that no upstream had.

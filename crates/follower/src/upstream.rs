@@ -3,6 +3,7 @@
 use crate::{
     names::Resolver,
     timers::{CONNECTING, HEARD_WITHIN, LONGEST_ANSWER, RECEIPT_PATIENCE, SILENCE},
+    uploads::Uploads,
 };
 use lattice_api::{
     client::{TlsError, pool_for, without_login},
@@ -17,7 +18,10 @@ use std::{
     error::Error,
     fmt::Display,
     ops::Range,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::time::{Instant, timeout};
@@ -35,6 +39,8 @@ pub enum Failure {
     Refused(ErrorBody),
     #[error("its answer is not a Lattice node's")]
     Garbled,
+    #[error("its answer is overdue")]
+    Overdue,
 }
 
 impl From<reqwest::Error> for Failure {
@@ -51,6 +57,9 @@ pub struct Upstream {
     standing: Mutex<(UpstreamStatus, Option<Instant>)>,
     /// Whether the last request on a client's behalf went unanswered. It may pass on history all the same.
     pub was_silent: Arc<AtomicBool>,
+    pub uploads: Arc<Uploads>,
+    /// When another, which was asked later, last gave a block's bytes sooner.
+    pub overtaken_at: Mutex<Option<Instant>>,
 }
 
 impl Upstream {
@@ -64,6 +73,8 @@ impl Upstream {
             http: pool_for(url, http)?,
             standing: Mutex::default(),
             was_silent: Arc::default(),
+            uploads: Arc::default(),
+            overtaken_at: Mutex::default(),
         })
     }
 
@@ -115,6 +126,24 @@ impl Upstream {
 
     pub fn post(&self, path: &str) -> RequestBuilder {
         self.http.post(format!("{}{path}", self.url))
+    }
+
+    /// For a request on a client's behalf.
+    pub fn exchange<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> impl Future<Output = Result<T, Failure>> + use<T> {
+        let (url, was_silent) = (without_login(&self.url), self.was_silent.clone());
+        async move {
+            let answer = json(request).await;
+            let is_silent = matches!(answer, Err(Failure::Silent(_)));
+            if !was_silent.swap(is_silent, Relaxed)
+                && let Err(Failure::Silent(cause)) = &answer
+            {
+                tracing::warn!(url, cause, "an upstream has not taken a client's request");
+            }
+            answer
+        }
     }
 
     pub async fn stretch(&self, query: StretchQuery) -> Result<Stretch, Failure> {

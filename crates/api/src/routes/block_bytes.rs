@@ -7,10 +7,10 @@ use super::{
 };
 use crate::{
     download::{BlockPart, Download},
-    limits::{FETCH_TIMEOUT, UPLOADED_BYTES},
+    limits::{FETCH_TIMEOUT, RECEIPT_TIMEOUT, UPLOADED_BYTES},
     parcel::Parcel,
     server::Peer,
-    source::Desk,
+    source::{Desk, Source},
     state::Api,
     wire::{ErrorBody, ErrorCode},
 };
@@ -26,21 +26,24 @@ use lattice_protocol::{Entry, Manifest, Signed};
 use tokio::time::timeout;
 
 /// Keeps and spreads the bytes that come with a block, if the log has or may take that block.
+/// Returns whether it had them already.
 pub async fn take(
     api: &Api,
     client: Peer,
-    Parcel { block, unread }: Parcel,
-) -> Result<(), ErrorBody> {
+    Parcel { block, unread, .. }: Parcel,
+) -> Result<bool, ErrorBody> {
     let shard = block.message.shard;
     let Some(unread) = unread else {
         renew(api, block);
-        return Ok(());
+        return Ok(false);
     };
     if !confirmed(api, async |_| are_wanted(api, block)).await? {
-        return Ok(());
+        return Ok(false);
     }
     let load = unread.receive(&Desk::from_ref(api), client).await?;
-    for (content, bytes) in load.parts(&block.message) {
+    let parts = load.parts(&block.message);
+    let were_held = parts.iter().all(|&(it, _)| api.node.archive().blocks().has(&(shard, it)));
+    for (content, bytes) in parts {
         let key = Key { shard, content };
         // First, since the block's wait has begun. The bytes hold the client's room until it has them.
         api.node.carrier().spread(key, bytes.clone());
@@ -49,7 +52,7 @@ pub async fn take(
             ErrorCode::Busy.because("this node cannot store the block's bytes; try another")
         })?;
     }
-    Ok(())
+    Ok(were_held)
 }
 
 /// A block may wait at the door for longer than bytes stay that nothing names.
@@ -115,6 +118,14 @@ pub fn are_lacking(api: &Api, block: &Manifest) -> bool {
     let is_held = |content| api.node.archive().blocks().has(&(block.shard, content));
     let has_lapsed = settled.ledger.lapsed_block(block.shard, block.slot).is_some();
     (has_lapsed || open.is_some_and(|it| it.waits_for_data())) && !block.contents().all(is_held)
+}
+
+/// Whether bytes that this node holds may reach no one else. A producer sends them twice because another node
+/// has asked for them. If this one called that needless, a proxy could bring them here every time.
+pub fn may_be_stuck_here(api: &Api, block: &Manifest) -> bool {
+    let settled = api.node.settled();
+    let open = settled.ledger.open_block(block.shard, block.slot);
+    api.final_age() >= RECEIPT_TIMEOUT || open.is_some_and(|it| it.waits_for_data())
 }
 
 /// A block's data or code

@@ -11,12 +11,13 @@ use crate::{
     overload,
     parcel::{Parcel, WithQuery},
     server::Peer,
+    source::Desk,
     state::Api,
     wire::{ErrorBody, ErrorCode, Outcome, Receipt, WaitsFor},
 };
 use axum::{
     Extension, Json,
-    extract::State,
+    extract::{FromRef, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
@@ -47,12 +48,21 @@ pub async fn submit_block(
     Extension(client): Extension<Peer>,
     parcel: Parcel,
 ) -> Result<Receipt, ErrorBody> {
-    let block = parcel.block;
-    block_bytes::take(&api, client, parcel).await?;
+    let Parcel { block, is_hurried, .. } = parcel;
+    let is_sent_again = block_bytes::take(&api, client, parcel).await?;
     // Once a lapsed block is in the log again, it looks like a new one.
     let lacked_bytes = block_bytes::are_lacking(&api, &block.message);
-    let attempt = async |deadline| {
+    let Manifest { shard, parent, .. } = block.message;
+    let is_next = parent.is_none() || parent == api.node.settled().ledger.head(shard);
+    let places = Desk::from_ref(&api).shares.waiting_children.clone();
+    let place = if is_next || is_hurried { None } else { places.lease(client, 1) };
+    let may_wait = (is_next && !is_hurried) || place.is_some();
+    let attempt = async |deadline: Instant| {
+        if !may_wait && let Some(receipt) = left_in_line(&api, block) {
+            return Ok(receipt);
+        }
         let receipt = take_block(&api, block, deadline).await?;
+        let deadline = if may_wait { deadline } else { Instant::now() };
         // A client sends it again as soon as it has this answer.
         if receipt.waits_for == Some(WaitsFor::Parent) {
             let has_parent = |it: &History| !it.ledger().lacks_parent(&block.message);
@@ -67,7 +77,9 @@ pub async fn submit_block(
     {
         api.note_turned_away();
     }
-    let lacks_bytes = lacked_bytes || block_bytes::are_lacking(&api, &block.message);
+    let lacks_bytes = lacked_bytes
+        || block_bytes::are_lacking(&api, &block.message)
+        || (is_sent_again && block_bytes::may_be_stuck_here(&api, &block.message));
     answer.map(|receipt| Receipt {
         lacks_bytes: lacks_bytes && receipt.status == Outcome::Pending,
         ..receipt
@@ -99,6 +111,17 @@ pub async fn submit_report(
         Some(false) => receipt,
         // It will never know, so after a 503 a client would go on repeating the request for good.
         None => Receipt { uncertain: true, ..receipt },
+    })
+}
+
+/// A block is logged from its place in line, whether or not its client waits.
+fn left_in_line(api: &Api, signed: Signed<Manifest>) -> Option<Receipt> {
+    let (history, block) = (api.growing_history().ok()?, signed.message);
+    let may_count = history.ledger().admissibility(&Entry::Block(signed)).may_count();
+    (may_count && api.node.keep_in_line(signed)).then(|| {
+        api.note_sent(signed);
+        let waits_for = history.ledger().lacks_parent(&block).then_some(WaitsFor::Parent);
+        Receipt { waits_for, ..Receipt::pending(block.reference()) }
     })
 }
 

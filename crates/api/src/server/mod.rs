@@ -13,7 +13,7 @@ pub(crate) use admission::{Admission, Weight, admit};
 pub(crate) use bulk::BulkReader;
 pub(crate) use hang_up::HalfClose;
 pub use leases::{Lease, Leases, Peer};
-pub(crate) use transfers::Transfers;
+pub(crate) use transfers::{Room, Transfers};
 pub(crate) use upload::receive;
 
 use crate::limits::{self, Allowance};
@@ -24,7 +24,7 @@ use axum::{
     response::Response,
     serve::Listener,
 };
-use connections::{Connections, Room};
+use connections::Connections;
 use hang_up::Watched;
 use hyper::server::conn::http1;
 use hyper_util::{
@@ -61,13 +61,13 @@ pub async fn serve_within(
         }
         let peer = Peer::from(address.ip());
         match connections.make_room(peer) {
-            Room::Free => {}
-            Room::InPlaceOf(other) => {
+            connections::Room::Free => {}
+            connections::Room::InPlaceOf(other) => {
                 other.abort();
                 // Only then is its descriptor free.
                 _ = other.await;
             }
-            Room::None => {
+            connections::Room::None => {
                 tracing::debug!(%address, "closed a connection over the limit");
                 continue;
             }

@@ -35,7 +35,7 @@ pub struct Room {
 
 struct Covered {
     bytes: Bytes,
-    _room: Room,
+    _room: Arc<Room>,
 }
 
 impl AsRef<[u8]> for Covered {
@@ -46,7 +46,7 @@ impl AsRef<[u8]> for Covered {
 
 impl Room {
     /// The room lasts as long as any copy of the result.
-    pub fn cover(self, bytes: Bytes) -> Bytes {
+    pub fn cover(self: Arc<Self>, bytes: Bytes) -> Bytes {
         Bytes::from_owner(Covered { bytes, _room: self })
     }
 }
@@ -119,7 +119,7 @@ mod tests {
         let sender = (IpAddr::from([192, 0, 2, host]).into(), shard);
         let mut room = transfers.upload(sender, LENGTH).ok()?;
         transfers.widen(&mut room, sender, sent).ok()?;
-        Some(room.cover(vec![0].into()))
+        Some(Arc::new(room).cover(vec![0].into()))
     }
 
     #[test]

@@ -5,7 +5,10 @@ use crate::{
     network::{Network, SEED, eventually, reading},
 };
 use axum::body::Bytes;
-use lattice_api::{BlockPart, wire::ErrorCode};
+use lattice_api::{
+    BlockPart, Load,
+    wire::{ErrorCode, Receipt},
+};
 use lattice_protocol::{Content, Decision, Finding, Manifest, Parent, Secret, Signed};
 use std::sync::atomic::Ordering;
 use tokio::{
@@ -219,4 +222,28 @@ async fn a_shard_over_its_quota_gets_503_and_another_is_served() {
     let other = sign(&network, (1, 1), &data, &[]);
     network.client(0).submit_block_with(&other, Some(data), None).await.unwrap();
     network.order(other.message.reference()).await;
+}
+
+/// Behind a proxy, the bytes could otherwise go to this node each time, and the block alone to a sound one.
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_answer_for_bytes_that_come_a_second_time() {
+    let (network, data) = (Network::ready().await, bytes(50_000, 0));
+    let block = sign(&network, (0, 1), &data, &[]);
+    network.cut_off(3, true);
+    let send = async || network.client(3).submit_block_with(&block, Some(data.clone()), None).await;
+    assert!(!send().await.unwrap().lacks_bytes, "in a halt, all producers would keep uploading");
+    assert!(send().await.unwrap().lacks_bytes);
+}
+
+#[tokio::test]
+async fn a_follower_s_upload_is_answered_before_it_is_logged_and_is_logged_all_the_same() {
+    let (network, data) = (Network::ready().await, bytes(50_000, 0));
+    let block = sign(&network, (0, 1), &data, &[]);
+    let http = lattice_api::client::pool_for("http:", reqwest::Client::builder()).unwrap();
+    let request = http.post(format!("{}/v1/blocks", network.client(0).url()));
+    let request = Load::of(Some(data), None).unwrap().hand_over(&block, request);
+    let receipt: Receipt = request.send().await.unwrap().json().await.unwrap();
+    // One that was held would say that the block is logged and waits to be run.
+    assert_eq!((receipt, held(&network, 0)), (Receipt::pending(block.message.reference()), 1));
+    network.order(block.message.reference()).await;
 }

@@ -1,8 +1,13 @@
 //! What clients are told of a block that waits for its parent.
 
 use crate::network::{Network, SEED, eventually, reading};
-use lattice_api::wire::{Outcome, WaitsFor};
+use futures::future::join_all;
+use lattice_api::{
+    limits::PARENT_AWAITED_FOR,
+    wire::{Outcome, WaitsFor},
+};
 use lattice_protocol::{Decision, Finding, Manifest, Parent, Secret};
+use std::time::Instant;
 
 #[tokio::test]
 async fn a_child_waits_visibly_and_is_promised_a_verdict_only_with_its_parent() {
@@ -49,4 +54,29 @@ async fn a_child_waits_visibly_and_is_promised_a_verdict_only_with_its_parent() 
     assert_eq!(client.submit_report(&counted).await.unwrap().status, Outcome::Repeat);
     let (_, shard) = network.ask("GET", "/v1/shards/0", "").await;
     assert!(shard.contains(&serde_json::to_string(&child.message.as_parent()).unwrap()), "{shard}");
+}
+
+#[tokio::test]
+async fn a_crowd_of_early_children_is_not_held_and_keeps_its_places_in_line() {
+    let head = Parent { slot: 0, digest: <_>::default(), result: <_>::default() };
+    let (network, mut parent) = (Network::ready_with(Some(head)).await, head);
+    let chain = Vec::from_iter((1..=100).map(|slot| {
+        let block = Manifest { parent: Some(parent), ..network.block(0, slot, 1).message.into() };
+        parent = block.as_parent();
+        Secret::test_producer(SEED, 0).sign(network.committee.id(), block)
+    }));
+    let is_held = async |child| {
+        let began = Instant::now();
+        let receipt = network.client(0).submit_block(child).await;
+        !receipt.is_ok_and(|it| it.waits_for == Some(WaitsFor::Parent))
+            || began.elapsed() >= PARENT_AWAITED_FOR
+    };
+    // The first comes last, when the others have taken the places for waiting.
+    let mut crowds = 0;
+    while !join_all(chain[1..].iter().rev().map(is_held)).await.contains(&false) {
+        crowds += 1;
+        assert!(crowds < 8, "every request is held");
+    }
+    _ = network.client(0).submit_block(&chain[0]).await;
+    network.order(chain[1].message.reference()).await;
 }

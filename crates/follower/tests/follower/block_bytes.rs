@@ -12,7 +12,8 @@ use axum::{
 use lattice_api::{
     BlockPart, Parcel,
     following::UpstreamState::Current,
-    wire::{ErrorBody, ErrorCode, Receipt},
+    limits::FETCH_TIMEOUT,
+    wire::{ErrorBody, ErrorCode},
 };
 use lattice_protocol::{Block, Content, Extension, Manifest, Secret, Verdict};
 use std::sync::{
@@ -22,6 +23,7 @@ use std::sync::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::timeout,
 };
 
 fn block(slot: u32) -> Manifest {
@@ -32,21 +34,17 @@ fn block(slot: u32) -> Manifest {
     }
 }
 
-/// Each upstream gives its answer for any bytes, and lacks those that do not come with their block.
+/// Each upstream gives its answer for any bytes.
 async fn behind(answers: [Result<&'static str, ErrorCode>; 2]) -> (Validator, Running) {
     behind_routes(answers.map(|answer| {
         let serve =
             async move || answer.map_err(|code| -> ErrorBody { code.because("it says so") });
-        let take = async |it: Parcel| Receipt {
-            lacks_bytes: it.unread.is_none(),
-            ..Receipt::pending(it.block.message.reference())
-        };
-        Router::new().route("/v1/blocks/0/0/data", get(serve)).route("/v1/blocks", post(take))
+        Router::new().route("/v1/blocks/0/0/data", get(serve))
     }))
     .await
 }
 
-async fn behind_routes(routes: [Router; 2]) -> (Validator, Running) {
+pub async fn behind_routes(routes: [Router; 2]) -> (Validator, Running) {
     let (digest, extension) = (block(0).reference().digest, Extension::stating(&block(0)));
     let validator =
         Validator::with(&genesis(), &[Verdict { digest, extension, ..verdict(0) }]).await;
@@ -94,17 +92,17 @@ async fn a_reader_that_asks_without_a_pause_is_never_turned_away() {
 }
 
 #[tokio::test]
-async fn only_the_bytes_that_a_signed_block_names_are_passed_on() {
-    let (_validator, follower) = behind([Ok(""); 2]).await;
-    let send = async |key, body: &'static str| {
-        let signed = Secret::test_producer(SEED, key).sign(genesis().id(), block(1));
-        let sent = follower.client.submit_block_with(&signed, Some(body.into()), None).await;
-        sent.map(|it| it.lacks_bytes).map_err(|it| it.code().unwrap())
-    };
-    assert_eq!(send(0, "true").await, Ok(false));
-    assert_eq!(send(0, "lies").await, Err(ErrorCode::BadRequest));
-    // A follower may not know a new key, so it asks about the block alone.
-    assert_eq!(send(1, "true").await, Ok(true));
+async fn a_reader_does_not_wait_for_a_hung_upstream_that_is_still_current() {
+    let hung = get(std::future::pending::<&str>);
+    let routes =
+        [hung, get(async || "true")].map(|it| Router::new().route("/v1/blocks/0/0/data", it));
+    let (validator, follower) = behind_routes(routes).await;
+    // It draws their order by lot.
+    for _ in 0..12 {
+        validator.grow(&[]);
+        let read = timeout(FETCH_TIMEOUT, follower.client.block_bytes(0, 0, BlockPart::Data));
+        assert_eq!(read.await.expect("it has waited for the hung one").unwrap(), "true");
+    }
 }
 
 #[tokio::test]

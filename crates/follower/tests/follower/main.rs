@@ -9,5 +9,6 @@ mod positions;
 mod rig;
 mod rivals;
 mod shards;
+mod uploads;
 mod upstreams;
 mod witnesses;
