@@ -48,6 +48,8 @@ pub struct Promises<'a> {
 
 pub struct Debts {
     pub owed: BTreeMap<Part, Debt>,
+    /// In order, each part that has entered `owed` or left it, with whether it has entered.
+    pub changes: Vec<(Part, bool)>,
     share: Share,
     /// The latest is last.
     unread: Vec<Unread>,
@@ -61,8 +63,8 @@ fn parts_of(block: &Manifest) -> impl Iterator<Item = Part> {
 
 impl Debts {
     pub fn new(me: ValidatorId) -> Self {
-        let (owed, gaps, unread, next) = <_>::default();
-        Self { owed, share: Share { me, gaps }, unread, next }
+        let (owed, changes, gaps, unread, next) = <_>::default();
+        Self { owed, changes, share: Share { me, gaps }, unread, next }
     }
 
     /// Its verdicts are read again.
@@ -80,7 +82,8 @@ impl Debts {
 
     /// In place of [`Self::review`], while no verdict keeps anything and the folder is empty.
     pub fn skip(&mut self, ledger: &Ledger) {
-        *self = Self { next: ledger.verdict_count(), ..Self::new(self.share.me) };
+        let changes = self.owed.keys().map(|&part| (part, false)).collect();
+        *self = Self { changes, next: ledger.verdict_count(), ..Self::new(self.share.me) };
     }
 
     /// Tells the folder what is kept, lets it free the rest, and notes what it lacks.
@@ -98,10 +101,11 @@ impl Debts {
         for (part, until_us) in folder.unsound() {
             self.owe(part, Debt { place, until_us, overdue_us: 0 });
         }
-        self.owed.retain(|part, debt| {
+        let ended = self.owed.extract_if(.., |part, debt| {
             folder.keep(part, debt.until_us);
-            !folder.is_sound(part) && (now_us < debt.until_us || undecided.contains(part))
+            folder.is_sound(part) || (now_us >= debt.until_us && !undecided.contains(part))
         });
+        self.changes.extend(ended.map(|(part, _)| (part, false)));
         let is_over = |us: u64| promises.retention.is_all_over(ledger, us + GAPS_OUTLIVED_US);
         self.share.gaps.retain(|gap| !is_over(gap.until_us));
     }
@@ -159,6 +163,7 @@ impl Debts {
     }
 
     fn owe(&mut self, part: Part, new: Debt) {
+        self.changes.extend((!self.owed.contains_key(&part)).then_some((part, true)));
         let Debt { place, until_us, overdue_us } = self.owed.entry(part).or_insert(new);
         place.sequence = new.place.sequence.min(place.sequence);
         place.logged_us = new.place.logged_us.min(place.logged_us);

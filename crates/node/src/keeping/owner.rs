@@ -11,7 +11,7 @@ use crate::{Handle, Settled};
 use lattice_ledger::Ledger;
 use lattice_protocol::era_of;
 use lattice_store::{BlockFolder, Part, Scrub};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -84,29 +84,33 @@ impl Owner {
 async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver<Gap>) {
     let (keeping, folder) = (Keeping::of(node.archive()), node.archive().blocks());
     let mut books = Books::open(&node, first);
-    let (mut restock, mut mark_due) = (Restock::new(node.clone()), Instant::now());
+    let mut restock = Restock::new(node.clone());
     loop {
         while let Ok(gap) = gaps.try_recv() {
             books.debts.note(gap);
         }
-        let settled = node.settled();
-        let (reader, ledger) = (node.clone(), settled.ledger.clone());
-        let is_idle = !ledger.may_keep_bytes() && folder.bytes().files == 0;
-        if is_idle {
-            books.debts.skip(&ledger);
+        let (settled, now) = (node.settled(), Instant::now());
+        let is_idle = !settled.ledger.may_keep_bytes() && folder.bytes().files == 0;
+        if is_idle && books.refill_us.is_none() {
+            books.debts.skip(&settled.ledger);
+            node.show_arrears(books.arrears(folder, &settled, &BTreeSet::new()));
         } else {
-            let round = keeping.tend(move |folder| books.review(folder, &reader, &ledger));
+            let (node, lost) = (node.clone(), restock.lost(now));
+            let round = keeping.tend(move |folder| {
+                match is_idle {
+                    true => books.debts.skip(&settled.ledger),
+                    false => books.review(folder, &node, &settled.ledger),
+                }
+                books.mark(folder, &lost, now);
+                node.show_arrears(books.arrears(folder, &settled, &lost));
+                books
+            });
             let Some(reviewed) = restock.run_beside(round).await else { return };
             books = reviewed;
         }
-        let now = Instant::now();
-        restock.set_owed(&books.debts.owed, now);
-        let has_refilled = books.end_refill(|part| restock.is_lost(part, now));
-        if let Some(mark) = books.mark().filter(|_| has_refilled || (now >= mark_due && !is_idle)) {
-            restock.run_beside(keeping.tend(move |folder| folder.set_mark(Some(mark)))).await;
-            mark_due = now + MARKS_APART;
+        for (part, is_owed) in std::mem::take(&mut books.debts.changes) {
+            restock.set_owed(part, is_owed, now);
         }
-        node.show_arrears(books.arrears(&settled, |part| restock.is_lost(part, now)));
         restock.run_beside(sleep(ROUNDS_APART)).await;
         // A node that is catching up does not know which blocks are open, and frees nothing.
         while !node.is_ready() {
@@ -115,11 +119,11 @@ async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver
     }
 }
 
-/// What a round takes to the disk's thread.
+/// A round takes these to the disk's thread, since a wiped node may owe a million files.
 struct Books {
     debts: Debts,
     scrub: Scrub,
-    fault: Option<String>,
+    mark_due: Instant,
     /// While the node is refilling, the log time at which it came back.
     refill_us: Option<u64>,
 }
@@ -132,32 +136,29 @@ impl Books {
         let mut debts = Debts::new(node.validator());
         debts.note(Gap::absence(mark.unwrap_or(0), &ledger));
         let refill_us = mark.is_none().then(|| ledger.now_us());
-        Self { debts, scrub: Scrub::default(), fault: folder.fault(), refill_us }
+        Self { debts, scrub: Scrub::default(), mark_due: Instant::now(), refill_us }
     }
 
-    fn review(mut self, folder: &BlockFolder, node: &Handle, ledger: &Ledger) -> Self {
+    fn review(&mut self, folder: &BlockFolder, node: &Handle, ledger: &Ledger) {
         self.scrub.go_on(folder, ledger.now_us());
         let verdict = &|sequence| node.archive().get(sequence).ok().flatten();
         self.debts.review(folder, &Promises { ledger, retention: &node.retention(), verdict });
-        Self { fault: folder.fault(), ..self }
     }
 
-    /// Returns whether it has ended just now.
-    fn end_refill(&mut self, is_lost: impl Fn(&Part) -> bool) -> bool {
-        let is_over = |&mut back_us: &mut u64| {
-            let mut owed = self.debts.owed.iter();
-            self.debts.are_counted()
-                && owed.all(|(part, debt)| debt.place.logged_us > back_us || is_lost(part))
-        };
-        self.refill_us.take_if(is_over).is_some()
+    /// There is no mark while the node is refilling, so that a restart goes on with that.
+    fn mark(&mut self, folder: &BlockFolder, lost: &BTreeSet<Part>, now: Instant) {
+        if !self.debts.are_counted() {
+            return;
+        }
+        let mut sought = self.debts.owed.iter().filter(|(part, _)| !lost.contains(part));
+        self.refill_us.take_if(|back_us| sought.all(|(_, debt)| debt.place.logged_us > *back_us));
+        if self.refill_us.is_none() && now >= self.mark_due {
+            folder.set_mark(Some(self.debts.first_unpaid()));
+            self.mark_due = now + MARKS_APART;
+        }
     }
 
-    /// There is none while the node is refilling, so that a restart goes on with that.
-    fn mark(&self) -> Option<u64> {
-        (self.refill_us.is_none() && self.debts.are_counted()).then(|| self.debts.first_unpaid())
-    }
-
-    fn arrears(&self, settled: &Settled, is_lost: impl Fn(&Part) -> bool) -> Arrears {
+    fn arrears(&self, folder: &BlockFolder, settled: &Settled, lost: &BTreeSet<Part>) -> Arrears {
         let (owed, now_us) = (&self.debts.owed, settled.ledger.now_us());
         let overdue = owed.iter().filter(|(_, debt)| debt.overdue_us <= now_us);
         let known_us = if self.debts.are_counted() { now_us } else { 0 };
@@ -165,9 +166,9 @@ impl Books {
         let era = settled.finality.as_ref().map_or(0, |it| era_of(it.header.view));
         Arrears {
             files: overdue.clone().count().max((!self.debts.are_counted()).into()) as u64,
-            lost_files: overdue.filter(|(part, _)| is_lost(part)).count() as u64,
+            lost_files: overdue.filter(|(part, _)| lost.contains(part)).count() as u64,
             is_refilling: self.refill_us.is_some(),
-            fault: self.fault.clone(),
+            fault: folder.fault(),
             paid: (era, paid_us),
         }
     }

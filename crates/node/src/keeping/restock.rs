@@ -23,6 +23,8 @@ const FETCHES_AT_ONCE: usize = 32;
 const BYTES_AT_ONCE: usize = 16 << 20;
 /// Between tries for one file.
 const TRIES_APART: Retry = Retry::between(secs(1), secs(30)).growing(200, 1);
+/// The next round usually ends the debt sooner, unless the new file is damaged too.
+const LOOKED_AT_AGAIN_AFTER: Duration = secs(30);
 /// Of all fetching, while bytes that have come cannot be written.
 const REST: Retry = Retry::between(ms(250), secs(60)).growing(200, 1);
 /// For the word of those who give none, once a quorum has said that it lacks a file.
@@ -35,11 +37,9 @@ enum Failure {
     Missed(Miss),
 }
 
-#[derive(Default)]
 struct Tries {
     failed: u32,
-    /// From when it counts as lost, unless a peer says otherwise.
-    lost: Option<Instant>,
+    due: Instant,
 }
 
 pub struct Restock {
@@ -49,31 +49,31 @@ pub struct Restock {
     queue: BTreeSet<(Instant, Part)>,
     fetches: JoinSet<(Part, Result<(), Failure>)>,
     under_way: BTreeMap<Part, tokio::task::AbortHandle>,
+    /// From when each counts as lost, unless a peer says otherwise.
+    lost: BTreeMap<Part, Instant>,
     /// How many writes have failed in a row, and when the last did.
     unwritten: Option<(u32, Instant)>,
 }
 
 impl Restock {
     pub fn new(node: Handle) -> Self {
-        let (tries, queue, fetches, under_way, unwritten) = <_>::default();
-        Self { node, tries, queue, fetches, under_way, unwritten }
+        let (tries, queue, fetches, under_way, lost, unwritten) = <_>::default();
+        Self { node, tries, queue, fetches, under_way, lost, unwritten }
     }
 
-    pub fn set_owed<T>(&mut self, owed: &BTreeMap<Part, T>, now: Instant) {
-        self.tries.retain(|part, _| owed.contains_key(part));
-        self.queue.retain(|(_, part)| owed.contains_key(part));
-        self.under_way.extract_if(.., |it, _| !owed.contains_key(it)).for_each(|it| it.1.abort());
-        for &part in owed.keys() {
-            self.tries.entry(part).or_insert_with(|| {
-                self.queue.insert((now, part));
-                Tries::default()
-            });
+    pub fn set_owed(&mut self, part: Part, is_owed: bool, now: Instant) {
+        self.tries.remove(&part).inspect(|tries| _ = self.queue.remove(&(tries.due, part)));
+        self.under_way.remove(&part).inspect(|fetch| fetch.abort());
+        self.lost.remove(&part);
+        if is_owed {
+            self.tries.insert(part, Tries { failed: 0, due: now });
+            self.queue.insert((now, part));
         }
     }
 
-    /// By its peers' word. It is asked for all the same.
-    pub fn is_lost(&self, part: &Part, now: Instant) -> bool {
-        self.tries.get(part).and_then(|it| it.lost).is_some_and(|from| now >= from)
+    /// By the peers' word. They are asked for all the same.
+    pub fn lost(&self, now: Instant) -> BTreeSet<Part> {
+        self.lost.iter().filter(|&(_, &from)| now >= from).map(|(part, _)| *part).collect()
     }
 
     /// Fetches until `work` ends.
@@ -114,25 +114,27 @@ impl Restock {
     }
 
     fn note(&mut self, part: Part, outcome: Result<(), Failure>, now: Instant) {
-        if self.under_way.remove(&part).is_none() {
-            return;
-        }
-        let Err(failure) = outcome else {
-            self.unwritten = None;
-            self.tries.remove(&part);
+        let Some(tries) = self.under_way.remove(&part).and(self.tries.get_mut(&part)) else {
             return;
         };
-        let tries = self.tries.entry(part).or_default();
-        self.queue.insert((now + TRIES_APART.after(tries.failed), part));
+        tries.due = now
+            + if outcome.is_ok() { LOOKED_AT_AGAIN_AFTER } else { TRIES_APART.after(tries.failed) };
         tries.failed += 1;
-        tries.lost = match failure {
-            Failure::Missed(Miss::LackedByAll) => Some(now),
-            Failure::Missed(Miss::LackedByAQuorum) => tries.lost.or(Some(now + SILENCE_BORNE_FOR)),
-            Failure::Missed(Miss::Stalled) | Failure::NoRoom | Failure::Unwritten => None,
-        };
-        if matches!(failure, Failure::Unwritten) {
-            self.unwritten = Some((self.unwritten.map_or(0, |(count, _)| count + 1), now));
+        self.queue.insert((tries.due, part));
+        match outcome {
+            Err(Failure::Missed(Miss::LackedByAll)) => _ = self.lost.insert(part, now),
+            Err(Failure::Missed(Miss::LackedByAQuorum)) => {
+                self.lost.entry(part).or_insert(now + SILENCE_BORNE_FOR);
+            }
+            _ => _ = self.lost.remove(&part),
         }
+        self.unwritten = match outcome {
+            Ok(()) => None,
+            Err(Failure::Unwritten) => {
+                Some((self.unwritten.map_or(0, |(count, _)| count + 1), now))
+            }
+            Err(_) => self.unwritten,
+        };
     }
 }
 
