@@ -27,6 +27,9 @@ const WAITING_SHORT_MESSAGES: usize = 4096;
 /// The rest wait in the depot, where they take turns and can be withdrawn.
 const WAITING_PARTS: usize = 8;
 
+/// Of each kind of input.
+const TAKEN_A_TURN: usize = 32;
+
 enum Done {
     Read(Key, Option<Bytes>),
     Written(Key, Bytes),
@@ -120,18 +123,35 @@ impl Porter {
                 Ok(()) = self.log.changed() => {
                     let log = self.log.borrow_and_update().clone();
                     self.depot.set_log(log, Instant::now());
+                    self.take_what_waits();
                 }
                 Some(done) = self.errands.next() => self.on_done(done),
                 Some(call) = self.calls.calls.recv() => self.on_call(call),
-                Some(arrival) = self.arrivals.recv() => {
-                    let from = arrival.from;
-                    let message = arrival.join().and_then(|it| postcard::from_bytes(&it).ok());
-                    self.depot.on_message(from, message, Instant::now());
-                }
+                Some(arrival) = self.arrivals.recv() => self.on_arrival(arrival),
                 () = self.long.reserve().map(drop), if awaits_room => {}
                 () = async { sleep_until(due.expect("the branch is enabled")).await }, if due.is_some() => {}
             }
         }
+    }
+
+    /// A step looks at every search, and may outlast a height. The next log would then always come first.
+    fn take_what_waits(&mut self) {
+        for _ in 0..TAKEN_A_TURN {
+            let done = self.errands.next().now_or_never().flatten();
+            let (call, arrival) = (self.calls.calls.try_recv().ok(), self.arrivals.try_recv().ok());
+            if done.is_none() && call.is_none() && arrival.is_none() {
+                return;
+            }
+            done.into_iter().for_each(|done| self.on_done(done));
+            call.into_iter().for_each(|call| self.on_call(call));
+            arrival.into_iter().for_each(|arrival| self.on_arrival(arrival));
+        }
+    }
+
+    fn on_arrival(&mut self, arrival: Arrival) {
+        let from = arrival.from;
+        let message = arrival.join().and_then(|it| postcard::from_bytes(&it).ok());
+        self.depot.on_message(from, message, Instant::now());
     }
 
     /// Returns when there is more to do.

@@ -1,6 +1,7 @@
 //! Whole carriers on real links, in virtual time. `--nocapture` prints the figures.
 
 mod network;
+mod turns;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -269,11 +270,13 @@ async fn an_owed_file_is_fetched_for_as_long_as_parts_come_and_keeps_them_throug
     };
     let (missed, ()) = tokio::join!(network.carriers[0].restock(block.0), outage);
     assert!(missed == Err(Miss::Stalled) && began.elapsed() > secs(45));
+    let received = || network.carriers[0].figures().bytes_received as usize;
+    let kept = received();
     sleep(secs(60)).await;
     network.wires().ports[1].is_down = false;
     sleep(secs(20)).await;
     assert!(network.carriers[0].restock(block.0).await == Ok(block.1));
-    assert!(network.carriers[0].figures().bytes_received < 10 * MB as u64);
+    assert!(received() < 8 * MB + kept / 2, "{kept} of {}", received());
 }
 
 #[tokio::test(start_paused = true)]
