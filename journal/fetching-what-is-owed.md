@@ -32,6 +32,7 @@ The review proposed to offer every loose file at each height. But a runner's cop
 A further tester parked 4,000 blocks, and another shard's good blocks then got no data. Each search walked all open blocks at each height, and the porter always took a new log before any call or arrival.
 The holders are now found by an index, and the porter takes up to 32 of each kind of input after every log. With the index alone the script still failed, with a wait of 72 s, on an overloaded host.
 It still did with both, on a host with ten tasks for each core. So this bug is open: these two causes are mended, and at least one more is not known.
+The porter then used 43% of a core, and the first good block had two of its three votes, so its bytes had reached some lanes. The next places to look are the lanes' room for data and the cap on a peer's questions.
 
 ## Tests
 
