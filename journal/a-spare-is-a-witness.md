@@ -29,3 +29,5 @@ Spares had gained 5.8% of the protocol's CPU, and we expect most of that to be g
 **Wrong guess.** The story first used view 14, and both tests failed in their set-up, since the chosen spare had signed. They use view 34, and assert that the witness is not in the certificate.
 
 **Tests.** `a_spare_saves_the_height_that_it_has_just_shown` and `a_spare_with_only_its_record_stops_a_rollback_though_it_never_heard_of_finality` run 48 whole nodes, and strike on events, not at times. Without the fix both saw view 35's batch take the height of view 34's. They replace the test of the single seed, which now passes.
+
+**The sweep.** 72 new seeds from 92,860,000 passed with the fix, on protocol 7. We meant to run 300, and the host was too busy. CI's nine from 92,000,000 passed on protocol 8.

@@ -15,3 +15,4 @@ Date: 2027-01-10 · Kind: bug · Crate: ledger · Status: stands
 **Cost.** Such a newcomer waits for the switch, and must run the new release to get her seat.
 
 **Test.** `newcomers_arrive_only_after_a_switch_that_has_passed` saw both motions scheduled without the fix.
+On real processes the seat now waits for the newcomer's program.

@@ -24,3 +24,4 @@ The follower does not ask why the request failed, so this also covers a thin lin
 **Cost.** One more request after two have failed.
 
 **Tests.** `a_handover_that_fits_no_request_is_shown_without_its_changes` never got there while the follower sent no ending. `a_handover_without_its_changes_stops_nodes_that_have_gone_back_to_before_it` runs whole nodes with and without one.
+On real processes the validators now wait.

@@ -18,3 +18,4 @@ A repeated trial that fails is run once more at once. A passing fault would othe
 **Cost.** Each staged file is run once in ten minutes.
 
 **Tests.** `a_trial_is_repeated_once_the_settings_have_changed`, `a_stop_during_the_trial_at_a_start_is_not_forgotten`, and the last step of `nodes_execute_their_staged_programs_at_the_switch_and_one_without_stays_a_witness`. All three failed without the fixes.
+The tester's three scripts passed on real processes, once each.
