@@ -20,3 +20,4 @@ gave newcomers 12 s, in which one must learn of its seat, fetch a snapshot, run 
 that had its quorum but was not yet won still gives newcomers only 12 s.
 
 **Test.** `a_won_dispute_that_a_growth_undoes_gives_the_newcomer_a_whole_window` failed with the rejection.
+In the tester's script the block was accepted with the newcomer's report, and the objector was slashed.

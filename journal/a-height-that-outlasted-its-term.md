@@ -58,3 +58,7 @@ The test leaves out the tables of motions and offences, and does not count the p
 ## Tests
 
 The four tests of `room/tests.rs` failed on the old logic, as did `all_that_is_due_goes_in_messages_that_a_leader_takes_whole`.
+
+The host was too crowded to log 41,000 blocks within five minutes, so the tester's script failed in its set-up. With 19,285
+blocks in 40 shards, and with 11,684 in 80, the log did not stand at the lapse. The old program cost only about 10 s at the larger of
+those sizes, so this is weak evidence.

@@ -14,3 +14,4 @@ a height. Neither changes a result, and nothing else was tried.
 
 **Test.** `liars_who_report_on_all_its_blocks_make_no_height_walk_the_table_for_each` failed on the old ledger. The planner's half has
 no test, since only the ledger's own tests can count its walks.
+In the tester's script a good block now waited 3 s.

@@ -56,3 +56,11 @@ These failed before the fix: `however_many_shards_wait_the_log_holds_only_work_t
 `no_clock_rejects_a_block_and_one_that_no_one_answers_lapses_without_blame` and
 `a_three_way_split_lapses_and_is_accepted_when_it_is_sent_again`. `shards_that_are_too_many_for_a_place_each_get_theirs_in_turn`
 guards the new order.
+
+In the simulator, the tester's burst had 240 rejections before the fix. `a_burst_from_hundreds_of_shards_waits_at_the_door_and_none_of_it_lapses`
+now sees all 1,024 accepted.
+
+On real nodes the host was too crowded for blocks of 0.66 s, so the rerun had blocks of 0.26 s, at a load average of up to 360
+on 32 cores. All 1,024 were accepted in 705 s, with no lapse, and at most 320 were open. But none was accepted for three minutes at
+the peak of that load. We did not find out whether the host alone explains that. A guess is that W9's guard for blocks of over
+200 s spreads starved lanes over many blocks.
