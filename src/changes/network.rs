@@ -402,7 +402,7 @@ fn is_same(one: &Motion, other: &Motion) -> bool {
 }
 
 fn makes(handover: &Handover, motion: &Motion) -> bool {
-    match handover.has_index() {
+    match handover.changes.iter().any(Change::is_index) {
         true => handover.motions().any(|it| is_same(&it, motion)),
         false => {
             handover.changes.windows(motion.changes.len().max(1)).any(|it| it == motion.changes)
