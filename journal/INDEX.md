@@ -77,6 +77,7 @@
 
 - 2027-01-10 [A node asks for parts at its line's pace, and waits for one that is arriving](asking-at-the-lines-pace.md)
 - 2027-01-10 [Bytes that have waited at the door are offered again, and one node spreads them](bytes-that-wait-at-the-door.md)
+- 2027-01-10 [Fetching what is owed, on thin lines and full disks](fetching-what-is-owed.md)
 
 ### Reviews
 
@@ -211,7 +212,12 @@
 - 2027-01-09 [`pending --wait` timed out on a leaver's node](waiting-on-a-leavers-node.md)
 - 2027-01-09 [`--accept-loss` turned off every check](what-accept-loss-accepts.md)
 - 2027-01-10 [A journal that still had the verdict](a-journal-that-still-had-the-verdict.md)
+- 2027-01-10 [The next release refused a stopped network, and took a running one's empty disk](a-stopped-network-of-the-last-release.md)
+- 2027-01-10 [Another motion stood in for a dropped one](another-motion-stood-in.md)
 - 2027-01-10 [A key that inherits a reader from its folder](inherited-acl.md)
+- 2027-01-10 [One operator's entry stopped an election](one-entry-against-an-election.md)
+- 2027-01-10 [After a continuation, a roster replaced a rotated operator's stake](rosters-after-a-continuation.md)
+- 2027-01-10 [A stale trial, and two signals that an exec got wrong](stale-trials-and-signals-at-an-exec.md)
 
 ### Replaced since
 
@@ -320,7 +326,10 @@
 - 2027-01-09 [A full worker, or a lane without one, got good blocks rejected](workers-that-blamed-the-block.md)
 - 2027-01-10 [A call's cost is measured in every slice](a-calls-cost-in-every-slice.md)
 - 2027-01-10 [A lane took an early report for a pass, though the log could not take it](an-early-report-that-never-counted.md)
+- 2027-01-10 [A node believed its confined worker](believing-a-worker.md)
+- 2027-01-10 [Prepared code was copied, dropped and made again without end](prepared-code-kept-once.md)
 - 2027-01-10 [Two lanes of one validator each said hello](two-hellos-from-one-validator.md)
+- 2027-01-10 [A machine's trouble counted against good blocks](whose-trouble-it-is.md)
 
 ### Reviews
 
@@ -422,6 +431,9 @@
 - 2027-01-09 [A follower behind a follower was no witness](witness-behind-a-follower.md)
 - 2027-01-09 [A follower behind a node without a seat was no witness](witness-behind-a-seatless-node.md)
 - 2027-01-10 [A follower's question takes a detour past a mute validator](a-detour-for-a-followers-question.md)
+- 2027-01-10 [A producer sent its bytes as it was told, and they reached no one](bytes-that-reach-no-one.md)
+- 2027-01-10 [A follower was no witness across a long handover](handovers-that-fit-no-request.md)
+- 2027-01-10 [Requests that only waited kept out the one that was needed](requests-that-only-wait.md)
 
 ### Replaced since
 
@@ -438,6 +450,7 @@
 ### Bugs
 
 - 2027-01-09 [Freezing protocol 5](freezing-protocol-5.md)
+- 2027-01-10 [A backup from before a switch lost its last verdicts](freezing-protocol-7.md)
 
 ## ledger
 
@@ -532,7 +545,12 @@
 - 2027-01-09 [A block near twice the limit waited five minutes](tie-near-twice-the-limit.md)
 - 2027-01-09 [A checker's timeout got no dispute](timeout-without-a-dispute.md)
 - 2027-01-09 [Few checkers among many validators let a third fill a sample](too-few-checkers.md)
+- 2027-01-10 [A growth that undid a won dispute](a-growth-that-undid-a-won-dispute.md)
+- 2027-01-10 [A height that outlasted its term](a-height-that-outlasted-its-term.md)
 - 2027-01-10 [A handover gave a silent liar a second window](a-window-for-a-newcomer.md)
+- 2027-01-10 [A seat that was added during a switch halted the log](arrivals-behind-a-switch.md)
+- 2027-01-10 [Old keys only vote](old-keys-only-vote.md)
+- 2027-01-10 [Votes that outlived their bytes](votes-that-outlived-their-bytes.md)
 
 ### Reviews
 
@@ -577,6 +595,7 @@
 - 2027-01-09 [A refused proposal wasted a view's timeout](a-refused-proposal.md)
 - 2027-01-09 [One slow clock in a bare quorum stretched heights 25-fold](a-slow-clock.md)
 - 2027-01-09 [Hung host names held up a start](hung-names-at-a-start.md)
+- 2027-01-10 [A third that acts together starved the link](sure-shares-of-the-link.md)
 
 ### Replaced since
 
@@ -606,12 +625,16 @@
 - 2027-01-10 [A node that is behind fetches headers first, and then batches from many peers](headers-first.md)
 - 2027-01-10 [Leavers that vanish before the elected have heard](leavers-that-vanish.md)
 - 2027-01-10 [Witnesses' letters keep the bytes of 0.6.0](letters-that-never-change.md)
+- 2027-01-10 [One owner for kept bytes](one-owner-for-kept-bytes.md)
 - 2027-01-10 [One standing for the node, and one owner of a submission](one-standing.md)
 - 2027-01-10 [Followers prove a continuation, and so do partly retired keys](proof-of-a-continuation.md)
 - 2027-01-10 [Sheets: one signature for a validator's unlogged vouches](sheets.md)
 - 2027-01-10 [What a height waits for among 1,023 validators](shorter-heights.md)
 - 2027-01-10 [A staged program takes over at a handover](staged-programs.md)
 - 2027-01-10 [A flood delays a hold, and no longer hides a witness](strangers-wait-in-turn.md)
+
+### Fixes that were undone
+
 - 2027-01-10 [The journal holds each batch's verdicts](verdicts-in-the-journal.md)
 
 ### Bugs
@@ -663,11 +686,15 @@
 - 2027-01-09 [A node that waited for a release dropped its follower's proof](waiting-node-dropped-a-proof.md)
 - 2027-01-09 [Nodes that went back to the old program could hear no witness](witness-for-the-old-program.md)
 - 2027-01-09 [Testimony passed between releases in one direction only](witnesses-of-another-release.md)
+- 2027-01-10 [Verdicts that only an elected newcomer held were given up](a-newcomer-is-a-witness.md)
 - 2027-01-10 [A stray node stopped a quorum](a-stray-node-stopped-a-quorum.md)
 - 2027-01-10 [A burst leaves before the loop works on a batch](bursts-before-work.md)
+- 2027-01-10 [The status hid that the log waited for the elected](naming-the-elected.md)
 - 2027-01-10 [An election halted because a voter could not hear the newcomers](newcomers-have-no-detours.md)
+- 2027-01-10 [An election halted the log if a newcomer started on an empty folder](newcomers-on-empty-folders.md)
 - 2027-01-10 [A wiped node also fetches back undecided blocks, by the rules that held at each verdict](refetching-after-a-wipe.md)
 - 2027-01-10 [Seed 565 was late, since log time lost a trip with each new leader](seed-565.md)
+- 2027-01-10 [`genesis --continue` refused the folder that the runbook picks](views-that-end-without-a-sync.md)
 
 ### Measurements
 
@@ -761,6 +788,7 @@
 - 2027-01-09 [A late node's handover started the hold again](second-hold.md)
 - 2027-01-09 [A rival's certificate took a node's lock away](unlocked-by-a-rival.md)
 - 2027-01-09 [An upgrade in a hold of 0.5.0 hid the witness](upgraded-in-a-hold.md)
+- 2027-01-10 [A spare was no witness of the view in which it rested](a-spare-is-a-witness.md)
 - 2027-01-10 [A node took back a word that had not proved false](a-word-taken-back-in-vain.md)
 - 2027-01-10 [A second that overtook its vote cost a view](seconds-after-a-hold.md)
 
@@ -849,7 +877,10 @@
 - 2027-01-07 [Load alone got a good block rejected as `unchecked`](unanswered-on-overloaded-lanes.md)
 - 2027-01-09 [Three faults of the planner beside a third that withholds](planning-beside-withholders.md)
 - 2027-01-09 [Shards without data made the others late](seats-that-only-wait-for-data.md)
+- 2027-01-10 [Objections that made planning cubic](objections-that-made-planning-cubic.md)
 - 2027-01-10 [One stuck block put every seat behind the disputes](one-stuck-block.md)
+- 2027-01-10 [Sure places for too many shards](sure-places-for-too-many-shards.md)
+- 2027-01-10 [Forgers kept blocks out of every batch](unchecked-entries-displace-none.md)
 
 ### Measurements
 
@@ -967,6 +998,9 @@
 - 2027-01-09 [The node said to reset, and `reset` said to start the node](reset-and-start-in-a-circle.md)
 - 2027-01-09 [What root's `init` left in a service's way](roots-init-again.md)
 - 2027-01-09 [A verdict was served before any folder showed its batch to count](served-before-its-certificate.md)
+- 2027-01-10 [A failed read is no damage](a-failed-read-is-no-damage.md)
+- 2027-01-10 [A thread for each file](a-thread-for-each-file.md)
+- 2027-01-10 [Inodes, and the volume of `blocks`](inodes-and-the-volume-of-blocks.md)
 
 ### Measurements
 
@@ -1004,7 +1038,9 @@
 - 2027-01-05 [One command on many machines](many-machines.md)
 - 2027-01-07 [A lane's waits outlasted the ledger's deadlines](waits-past-deadlines.md)
 - 2027-01-08 [A load that fed itself](a-load-that-fed-itself.md)
+- 2027-01-10 [A run's client ran out of files behind a backlog](a-client-that-ran-out-of-files.md)
 - 2027-01-10 [A test machine that read short](a-test-machine-that-read-short.md)
+- 2027-01-10 [The audits could see neither a late chain nor lost bytes](an-audit-blind-to-late-chains.md)
 - 2027-01-10 [Forty shards on thin lines](forty-shards-on-thin-lines.md)
 
 ### Measurements
