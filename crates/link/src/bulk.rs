@@ -149,7 +149,7 @@ impl Link {
             .chain((count == 1).then_some((0, &bulk.plain[..])))
             .map(|(index, payload)| Body::Bulk(Place { id, index, count }, payload));
         let priority = if bulk.is_short() { Priority::Asked } else { Priority::Bulk };
-        self.transmit(peer, &route, Purpose::Message(priority), bodies, socket);
+        self.transmit(peer, &route, Purpose::Of(id, priority), bodies, socket);
         if count > 1 {
             let sending = Sending::new(size, self.last_serial(peer));
             self.freight.kept.add(id, bulk.plain, priority, vec![(peer, sending)], self.now);

@@ -20,11 +20,17 @@ pub struct Sending {
     pub is_fresh: bool,
     /// How many fragments were last sent again, and how often in a row it was as many.
     resent: (usize, u8),
+    resent_in_all: usize,
 }
 
 impl Sending {
     pub fn new(size: usize, last_serial: u64) -> Self {
-        Self { size, last_serial, is_fresh: true, resent: (0, 0) }
+        Self { size, last_serial, is_fresh: true, resent: (0, 0), resent_in_all: 0 }
+    }
+
+    /// Whether its repairs have cost as much as the message of so many bytes.
+    pub fn is_resent_whole(&self, bytes: usize) -> bool {
+        self.resent_in_all * self.size >= bytes
     }
 
     /// How many repairs in a row have brought nothing, if the peer still lacks `missing` fragments.
@@ -38,7 +44,8 @@ impl Sending {
 
     pub fn resent(self, fragments: usize, last_serial: u64) -> Self {
         let resent = (fragments, self.vain_repairs(fragments).saturating_add(1));
-        Self { last_serial, is_fresh: false, resent, ..self }
+        let resent_in_all = self.resent_in_all + fragments;
+        Self { last_serial, is_fresh: false, resent, resent_in_all, ..self }
     }
 }
 

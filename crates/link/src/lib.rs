@@ -71,6 +71,8 @@ const MAX_FRAGMENTS: u16 = MAX_MESSAGE_BYTES.div_ceil(payload_bytes(MAX_RELAYS))
 const DOUBTED_RUNS_ECHOED: usize = 64;
 /// So few missing fragments are sent twice, which is cheaper than a further round trip.
 const REPAIRED_TWICE: usize = 8;
+/// So many in a tick take about a millisecond of the envelope's line.
+const FEW_REPAIR_REQUESTS: usize = 64;
 const MOST_UNREADABLE: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -91,8 +93,8 @@ pub struct Traffic {
 #[derive(Clone, Copy)]
 enum Purpose {
     Message(Priority),
-    /// Of the message with this id.
-    Repair(u32, Priority),
+    /// Of the message with this id, which is not repaired while they wait.
+    Of(u32, Priority),
 }
 
 #[derive(Default)]
@@ -399,13 +401,13 @@ impl Link {
         for repairs in [&mut self.reassembly, &mut self.freight.reassembly]
             .map(|it| it.repairs(round_trip, now))
         {
-            let mut last = None;
+            let (mut last, are_few) = (None, repairs.len() <= FEW_REPAIR_REQUESTS);
             for Repair { peer, id, missing } in repairs {
                 let seen = self.peers[usize::from(peer)].admission.highest_serial();
                 let route = self.routes.choose(peer, now);
-                // One datagram of a peer's can draw many of these, so only its first goes with the votes.
+                // One datagram of a peer's can draw many of these, so of many only its first goes with the votes.
                 let is_first = last.replace(peer) != Some(peer);
-                let priority = if is_first { Priority::Own } else { Priority::Asked };
+                let priority = if is_first || are_few { Priority::Own } else { Priority::Asked };
                 let request = Body::Control(Control::Repair { id, seen, missing });
                 self.transmit(peer, &route, Purpose::Message(priority), [request], socket);
             }
@@ -609,13 +611,18 @@ impl Link {
         socket: &mut dyn Socket,
     ) {
         let is_bulk = self.freight.kept.find(id, peer).is_some();
-        // In the queue of new data, repairs that peers keep asking for would leave that no room.
-        let priority = if is_bulk { Priority::History } else { Priority::Asked };
         let Some((message, sending)) = self.kept(is_bulk).find(id, peer) else { return };
-        if self.pacer.is_repairing(peer, id, priority) {
+        // In the queue of new data, repairs that peers keep asking for would leave that no room.
+        let priority = match is_bulk {
+            true if sending.is_resent_whole(message.len()) => Priority::History,
+            true => Priority::Bulk,
+            false => Priority::Asked,
+        };
+        // Nor may a repair overtake its own message, of which the rest would then pass for lost.
+        if [priority, Priority::Bulk].iter().any(|&it| self.pacer.is_repairing(peer, id, it)) {
             return;
         }
-        let (purpose, now) = (Purpose::Repair(id, priority), self.now);
+        let (purpose, now) = (Purpose::Of(id, priority), self.now);
         let as_sent = |body| match body {
             Body::Fragment(place, payload) if is_bulk => Body::Bulk(place, payload),
             body => body,
@@ -665,7 +672,7 @@ impl Link {
         let first_hop = route.relays.first().copied().unwrap_or(peer);
         let (priority, repairs) = match purpose {
             Purpose::Message(priority) => (priority, None),
-            Purpose::Repair(id, priority) => (priority, Some(id)),
+            Purpose::Of(id, priority) => (priority, Some(id)),
         };
         let mut flush = |link: &mut Self, burst: Vec<u8>| {
             let parcel = Parcel { repairs, ..Parcel::new(Destination::Seat(first_hop), burst) };

@@ -139,7 +139,7 @@ impl Pacer {
         self.largest_burst = self.largest_burst.max((FIRST_RATE * time.as_secs_f64()) as usize);
     }
 
-    /// Whether fragments that `peer` has asked for again have yet to leave.
+    /// Whether fragments have yet to leave that a repair of this message would send again.
     pub fn is_repairing(&self, peer: ValidatorId, message: u32, priority: Priority) -> bool {
         let mut parcels = self.queues[priority as usize].parcels_of(Some(peer));
         parcels.any(|parcel| parcel.repairs == Some(message))

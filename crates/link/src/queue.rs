@@ -1,4 +1,4 @@
-//! Datagrams that wait for the uplink, of which each party that they are sent for gets as many bytes.
+//! Datagrams that wait for the uplink, of which each party that they are sent for gets as many.
 
 use crate::{DATAGRAM_BYTES, Socket};
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub struct Parcel {
     pub datagrams: Bytes,
     /// How many times faster than the uplink's rate they leave.
     pub haste: usize,
-    /// The message whose lost fragments these are.
+    /// The message whose repair waits for these fragments.
     pub repairs: Option<u32>,
 }
 
@@ -64,18 +64,18 @@ struct Waiting {
     /// Oldest first.
     parcels: VecDeque<Parcel>,
     cost: usize,
-    /// It moves on by the bytes that the party is sent.
+    /// Its round, which moves on by one for each datagram that the party is sent.
     turn: usize,
 }
 
-/// It goes by start-time fair queueing: a party that has had nothing lately is next.
+/// Parties are served in their order. One that has had a long parcel sits out as many rounds.
 #[derive(Default)]
 pub struct Queue {
     /// A party stays until the queue is empty, or it could begin anew after each parcel.
     parties: BTreeMap<Party, Waiting>,
     /// Of the parties that have parcels.
     turns: BTreeSet<(usize, Party)>,
-    last_turn: usize,
+    last_turn: (usize, Party),
     cost: usize,
 }
 
@@ -109,7 +109,7 @@ impl Queue {
     /// The next party's oldest datagrams: as many as it takes to use up `room`, or to end their parcel.
     pub fn pop(&mut self, room: usize) -> Option<Parcel> {
         let &(turn, party) = self.turns.first()?;
-        self.last_turn = turn;
+        self.last_turn = (turn, party);
         let mut parcel = self.remove(party, VecDeque::pop_front)?;
         let mut rest = None;
         let datagrams = (room * parcel.haste).div_ceil(with_headers(DATAGRAM_BYTES));
@@ -118,13 +118,13 @@ impl Queue {
             rest = Some(Parcel { to: parcel.to.clone(), datagrams, ..parcel });
         }
         let waiting = self.parties.get_mut(&party)?;
-        waiting.turn += parcel.cost();
+        waiting.turn += parcel.datagrams.len().div_ceil(DATAGRAM_BYTES);
         if self.turns.remove(&(turn, party)) {
             self.turns.insert((waiting.turn, party));
         }
         match rest {
             Some(rest) => self.insert(party, rest, VecDeque::push_front),
-            None if self.is_empty() => *self = Self::default(),
+            None if self.is_empty() => self.parties.clear(),
             None => {}
         }
         Some(parcel)
@@ -133,7 +133,8 @@ impl Queue {
     fn insert(&mut self, party: Party, parcel: Parcel, put: fn(&mut VecDeque<Parcel>, Parcel)) {
         let waiting = self.parties.entry(party).or_default();
         if waiting.parcels.is_empty() {
-            waiting.turn = waiting.turn.max(self.last_turn);
+            let (round, last) = self.last_turn;
+            waiting.turn = waiting.turn.max(round + usize::from(party <= last));
             self.turns.insert((waiting.turn, party));
         }
         waiting.cost += parcel.cost();
