@@ -91,6 +91,9 @@ pub const UPLOADED_BYTES: Allowance = Allowance { capacity: 256 << 20, reserved_
 pub const SHARD_UPLOADED_BYTES: usize = 32 << 20;
 /// Blocks' bytes that are being fetched for clients, or have yet to be read.
 pub const DOWNLOADED_BYTES: Allowance = Allowance { capacity: 128 << 20, reserved_share: 8 << 20 };
+/// Further room, only for those of up to its reserved share. A few slow readers of long ones can hold all the rest.
+pub const SPARE_DOWNLOADED_BYTES: Allowance =
+    Allowance { capacity: 32 << 20, reserved_share: 1 << 20 };
 
 /// At [`LEAST_BYTES_PER_SECOND`].
 pub fn time_to_send(bytes: usize) -> Duration {

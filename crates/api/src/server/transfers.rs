@@ -2,7 +2,7 @@
 
 use super::{Lease, Leases, Peer};
 use crate::{
-    limits::{DOWNLOADED_BYTES, SHARD_UPLOADED_BYTES, UPLOADED_BYTES},
+    limits::{DOWNLOADED_BYTES, SHARD_UPLOADED_BYTES, SPARE_DOWNLOADED_BYTES, UPLOADED_BYTES},
     wire::{ErrorBody, ErrorCode},
 };
 use axum::body::Bytes;
@@ -25,6 +25,7 @@ pub struct Transfers {
     begun: Mutex<HashMap<(Peer, u16), Shares>>,
     /// Apart, so that no reader can keep a producer out.
     downloads: Leases,
+    spare_downloads: Leases,
 }
 
 /// Gives the room back when dropped.
@@ -58,6 +59,7 @@ impl Default for Transfers {
             shards_uploads: Leases::new(UPLOADED_BYTES),
             begun: Mutex::default(),
             downloads: Leases::new(DOWNLOADED_BYTES),
+            spare_downloads: Leases::new(SPARE_DOWNLOADED_BYTES),
         }
     }
 }
@@ -101,7 +103,9 @@ impl Transfers {
     }
 
     pub fn download(&self, client: Peer, bytes: usize) -> Result<Room, ErrorBody> {
-        let lease = self.downloads.lease(client, bytes).ok_or_else(|| {
+        let is_short = bytes <= SPARE_DOWNLOADED_BYTES.reserved_share;
+        let spare = || is_short.then(|| self.spare_downloads.lease(client, bytes))?;
+        let lease = self.downloads.lease(client, bytes).or_else(spare).ok_or_else(|| {
             ErrorCode::Busy.because("too many blocks' bytes are waiting to be read")
         })?;
         Ok(Room { leases: vec![(lease, None)], _share: None })
@@ -142,5 +146,27 @@ mod tests {
         let (idle, full) = (flood(1, 0), flood(0, LENGTH));
         assert_eq!((idle.len(), full.len()), (200, 16));
         assert!(send(&transfers, 255, 1, LENGTH).is_some());
+    }
+
+    /// Readers that take their time, each at an address of its own.
+    fn readers_of(transfers: &Transfers, length: usize) -> Vec<Room> {
+        let read = |host| transfers.download(IpAddr::from([192, 0, 2, host]).into(), length).ok();
+        (0..200).filter_map(read).collect()
+    }
+
+    #[test]
+    fn readers_of_long_blocks_leave_room_for_those_of_short_ones() {
+        let transfers = Transfers::default();
+        let long = readers_of(&transfers, LENGTH);
+        assert_eq!((long.len(), readers_of(&transfers, 1 << 20).len()), (16, 32));
+    }
+
+    #[test]
+    #[should_panic(expected = "a newcomer is shut out")]
+    fn known_issue_slow_readers_of_long_blocks_leave_room_for_a_newcomer() {
+        let transfers = Transfers::default();
+        let _slow = readers_of(&transfers, LENGTH);
+        let newcomer = IpAddr::from([192, 0, 2, 255]).into();
+        assert!(transfers.download(newcomer, LENGTH).is_ok(), "a newcomer is shut out");
     }
 }
