@@ -15,6 +15,8 @@ Date: 2027-01-10 · Kind: bug · Crate: api · Status: stands
 | A newcomer displaces the slowest reader | A client may read at 1 kB a second. In an honest overload, those that retry would cut each other off for good |
 | Stream from the file, and lease only a window | It is the whole fix for a validator, but needs reads of parts of files. A follower has no file, and would have to write one, or fetch ranges and check each |
 
+In both of the tester's scripts, every request for the short block is now served.
+
 **Cost.** 32 MiB more at worst.
 
 **Tests.** `readers_of_long_blocks_leave_room_for_those_of_short_ones`. `known_issue_slow_readers_of_long_blocks_leave_room_for_a_newcomer` shows what is left.

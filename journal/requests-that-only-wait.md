@@ -32,12 +32,16 @@ A follower cannot see when a body has left, since the kernel's buffer takes all 
 | Script | Before | With held receipts | With prompt receipts |
 |---|---|---|---|
 | A chain behind a follower | Never recovers | 1,551 of 3,500 open, on a host with a load of several hundred | The longest wait is 6 s |
+| A chain at a validator | Never recovers | Not run | The longest wait is 22 s |
+| Uploads after an outage | Up to 604 of 1,033 open | The longest wait is 21 s | 24 s |
+| An upstream on 2 Mbit/s | The backlog grows | The longest wait is 53 s, on that host | 1 s |
+| The block after four for a paused upstream | 29 s | 1.2 s | 1.5 s |
 
 ## Readers of bytes
 
 **How it showed.** A follower asked one upstream by lot, and waited to the end. A paused one stopped all readers for 12 s, and one on 1 Mbit/s made a reader fall behind for good.
 
-**Fix.** The second is asked after half a second, and a second more for each MiB. An upstream that was overtaken is asked last for 10 s. The paused upstream now costs 0.5 s.
+**Fix.** The second is asked after half a second, and a second more for each MiB. An upstream that was overtaken is asked last for 10 s. The paused upstream now costs 0.5 s, and beside the slow one all 1,597 blocks are copied in time.
 
 ## Costs
 
