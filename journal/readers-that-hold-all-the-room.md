@@ -19,4 +19,4 @@ In both of the tester's scripts, every request for the short block is now served
 
 **Cost.** 32 MiB more at worst.
 
-**Tests.** `readers_of_long_blocks_leave_room_for_those_of_short_ones`. `known_issue_slow_readers_of_long_blocks_leave_room_for_a_newcomer` shows what is left.
+**Tests.** `readers_of_long_blocks_leave_room_for_those_of_short_ones`. `known_issue_k135_slow_readers_of_long_blocks_leave_room_for_a_newcomer` shows what is left.

@@ -163,7 +163,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a newcomer is shut out")]
-    fn known_issue_slow_readers_of_long_blocks_leave_room_for_a_newcomer() {
+    fn known_issue_k135_slow_readers_of_long_blocks_leave_room_for_a_newcomer() {
         let transfers = Transfers::default();
         let _slow = readers_of(&transfers, LENGTH);
         let newcomer = IpAddr::from([192, 0, 2, 255]).into();
