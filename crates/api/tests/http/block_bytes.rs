@@ -51,6 +51,7 @@ async fn bytes_go_to_one_node_and_come_back_from_any() {
     let (receipt, decision) = tokio::join!(send, accept(&network, &block, 2));
     assert_eq!((receipt.unwrap().lacks_bytes, decision), (false, Decision::Accept));
     assert_eq!(held(&network, 1), 2);
+    eventually(async || (held(&network, 0) == 2).then_some(())).await;
 
     let get = |slot, part| network.client(2).block_bytes(0, slot, part);
     assert_eq!(get(1, BlockPart::Data).await.unwrap(), data);

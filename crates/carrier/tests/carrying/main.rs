@@ -252,6 +252,7 @@ async fn a_damaged_copy_is_served_to_no_one_and_a_lane_s_fetch_replaces_it() {
     network.give(1, &(block.0, vec![0; MB].into()));
     assert!(timeout(secs(5), network.carriers[0].fetch(block.0, Purpose::Client)).await.is_err());
     network.give(2, &block);
+    network.fetch([0, 1], &block, Purpose::Client).await;
     network.fetch([0, 1], &block, Purpose::Run).await;
     assert!(network.folders[1].copies()[&block.0] == block.1);
     assert_eq!(network.carriers[0].figures().bad_messages, 0);

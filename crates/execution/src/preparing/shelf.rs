@@ -128,12 +128,13 @@ impl Shelf {
     }
 
     /// Keeps to the caps, and gives the codes that have had to go. A shard's present code goes after all
-    /// older ones, so a shard that floods pushes out none. What a lane waits for never goes.
+    /// older ones, and the largest first, so large shards push out none of a small one. What a lane waits for never goes.
     pub fn trim(&mut self) -> Vec<Content> {
         let present = BTreeSet::from_iter(self.latest.values().map(|codes| codes[0]));
         let recent = BTreeSet::from_iter(self.latest.values().flatten().copied());
         let worth = |(&code, entry): (&Content, &Entry)| {
-            (self.need_of(&code).map(Reverse), present.contains(&code), entry.used, code)
+            let as_present = present.contains(&code).then_some(Reverse(entry.bytes));
+            (self.need_of(&code).map(Reverse), as_present, entry.used, code)
         };
         let mut order = Vec::from_iter(self.entries.iter().map(worth));
         order.retain(|(need, ..)| need.is_none_or(|Reverse(need)| need == Need::Foresight));
@@ -191,6 +192,16 @@ mod tests {
         (0..10).for_each(|shard| _ = put(&mut shelf, key(shard.into(), shard), 20));
         for number in 10..250 {
             put(&mut shelf, key(10 + u16::from(number) % 12, number), 100);
+            assert!((0..10).all(|it| shelf.get(&code(it)).is_some()) && shelf.bytes() <= 1600);
+        }
+    }
+
+    #[test]
+    fn over_the_cap_only_the_largest_shards_lose_code() {
+        let mut shelf = Shelf::new(1600, 99, Vec::new());
+        (0..10).for_each(|shard| _ = put(&mut shelf, key(shard.into(), shard), 20));
+        for number in 10..250 {
+            put(&mut shelf, key(10 + u16::from(number) % 30, number), 100);
             assert!((0..10).all(|it| shelf.get(&code(it)).is_some()) && shelf.bytes() <= 1600);
         }
     }

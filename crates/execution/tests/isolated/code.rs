@@ -207,6 +207,7 @@ impl Validator {
         while self.next(&[duty], 20) != Output::Pass(duty.reference, PassCause::Unavailable) {
             assert!(self.now_us < duty.logged_us + 1200 * SECOND_US, "it never passes");
         }
+        assert!(self.now_us >= duty.logged_us + 30 * SECOND_US, "it passes at {} µs", self.now_us);
     }
 
     /// Waits for them, since they are written after the lanes have their code.

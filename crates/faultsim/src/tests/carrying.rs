@@ -53,10 +53,15 @@ fn blocks_wait_for_bytes_that_are_withheld_and_are_accepted_once_those_come() {
     // A slandered block is rejected only if its slanderer is among the first to run it.
     let last_blocks = [Kind::Covered, Kind::Good, Kind::Bad].map(|kind| (0, kind)).into();
     let cargo = Some(Cargo { withheld_for: 45_000, ..LONG });
-    let summary = recovers(&Plan { traffic, cargo, last_blocks, ..plan(7, 20_000, Vec::new()) });
-    assert_eq!(summary.rejections, 2, "only the two invalid blocks: {summary:?}");
-    // The last bytes come at most 45 s after the healing.
-    assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
+    let slandered = Plan { traffic, cargo, ..plan(7, 20_000, Vec::new()) };
+    for (plan, rejections) in
+        [(Plan { last_blocks, ..slandered.clone() }, 2..=2), (slandered, 2..=3)]
+    {
+        let summary = recovers(&plan);
+        assert!(rejections.contains(&summary.rejections), "two blocks are invalid: {summary:?}");
+        // The last bytes come at most 45 s after the healing.
+        assert!((40_000..48_000).contains(&summary.recovery_ms), "{summary:?}");
+    }
 }
 
 #[test]

@@ -88,8 +88,22 @@ fn assert_never_late(drawn: u64, first_timing: u64, cause: &str) {
 #[test]
 #[should_panic(expected = "a dispute beside elections made verdicts late")]
 fn known_issue_k70_seed_45700071_keeps_its_minute() {
-    assert_not_late(&Plan::new(45_700_071), "a dispute beside elections");
     assert_never_late(45_700_071, 45_700_239, "a dispute beside elections");
+}
+
+/// These showed K70 and K12 under protocol 7. Other timings still do.
+#[test]
+fn the_first_timings_of_seeds_45700071_and_45000023_keep_their_minute() {
+    assert_not_late(&Plan::new(45_000_023), "the hold at the era's end");
+    (45_700_071..45_700_107).into_par_iter().for_each(|timing| {
+        assert_not_late(&Plan::new(45_700_071).timed_by(timing), "a dispute beside elections")
+    });
+}
+
+/// The witness rests as a spare in the one view that the snapshots lack.
+#[test]
+fn seed_92840006_keeps_its_last_height() {
+    assert_passes(92_840_006);
 }
 
 /// The same wait, and then a term that is lost to a double signer (`journal/the-sweep-before-0.7.0.md`).

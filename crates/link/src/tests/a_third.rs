@@ -100,8 +100,8 @@ fn a_short_burst_of_answers_still_waits_for_no_data() {
     }
 }
 
-#[test]
-fn their_long_answers_get_no_more_of_the_line_than_anothers_short_ones() {
+/// Of the bytes, where it has short answers and the liars have long ones.
+fn share_of_short_answers() -> f64 {
     let (mut pacer, mut now, mut sent) = (Pacer::new(RATE), Instant::now(), Meter::default());
     let mut push = |to, bytes| pacer.push(parcel(to, bytes), Priority::Asked, Some(to), now);
     LIARS.for_each(|liar| push(liar, 100 * DATAGRAM_BYTES));
@@ -110,8 +110,19 @@ fn their_long_answers_get_no_more_of_the_line_than_anothers_short_ones() {
         now += ms(2);
         pacer.release(now, &mut sent);
     }
-    // Each gets as many datagrams, and these are a quarter full.
-    assert!(sent.share_of_honest() > 0.2 / 300.0, "{}", sent.share_of_honest());
+    sent.share_of_honest()
+}
+
+/// These are a quarter full.
+#[test]
+fn their_long_answers_get_no_more_datagrams_than_anothers_short_ones() {
+    assert!(share_of_short_answers() > 0.2 / 300.0, "{}", share_of_short_answers());
+}
+
+#[test]
+#[should_panic(expected = "short answers get less of the line")]
+fn known_issue_their_long_answers_get_no_more_of_the_line_than_anothers_short_ones() {
+    assert!(share_of_short_answers() > 0.6 / 300.0, "short answers get less of the line");
 }
 
 #[test]
