@@ -21,7 +21,7 @@ test("the report stands alone and shows the faults, the promises and the name as
   await page.goto(report);
   assert.equal(await page.locator("h1").innerText(), NAME);
   assert.equal(await page.locator("script").count(), 0);
-  assert.equal(await page.locator("#promises .badge.good").count(), 7);
+  assert.equal(await page.locator("#promises .badge.good").count(), 8);
   assert.equal(await page.locator("#waits .fault").count(), steady.split("[[event]]").length - 1);
   assert.deepEqual(problems, []);
 });
