@@ -2,7 +2,8 @@
 
 use crate::network::{Network, eventually, reading};
 use lattice_api::wire::{ProvedVerdict, Tally};
-use lattice_protocol::{Finding, Reading, Reason, exact::MOST_AS_A_NUMBER};
+use lattice_execution::Output;
+use lattice_protocol::{Finding, PassCause, Reading, Reason, exact::MOST_AS_A_NUMBER};
 use serde_json::Value;
 
 #[tokio::test]
@@ -30,6 +31,23 @@ async fn a_wrong_result_and_a_slow_block_are_both_refused_and_told_apart() {
     assert!(slow.slow > 1 && slow == only_slow, "{slow:?}");
     let (_, page) = network.ask("GET", "/blocks/0/1", "").await;
     assert!(page.contains("invalid; the median estimate is 0.300 s"), "{page}");
+}
+
+/// A lane that gets another result first answers with this pass, and most such blocks need no more.
+#[tokio::test]
+#[should_panic(expected = "passes are shown as runs that did not end")]
+async fn known_issue_k142_those_who_pass_on_an_invalid_block_are_not_called_unfinished() {
+    let network = Network::ready().await;
+    let block = network.open(1).await;
+    for member in &network.members {
+        eventually(async || member.handle.settled().ledger.open_block(0, 1).map(drop)).await;
+    }
+    for member in &network.members {
+        member.lane.send(Output::Pass(block, PassCause::Refused)).await.unwrap();
+    }
+    network.verdict(0, block).await;
+    let votes = eventually(async || network.client(0).progress(0, 1).await.ok()?.votes).await;
+    assert_eq!(votes.unfinished, 0, "passes are shown as runs that did not end: {votes:?}");
 }
 
 fn largest_number(value: &Value) -> u64 {

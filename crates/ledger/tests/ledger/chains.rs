@@ -223,6 +223,21 @@ fn descendants_lapse_with_their_ancestor_and_all_can_come_back() {
 }
 
 #[test]
+#[should_panic(expected = "the child's slot is closed without a verdict")]
+fn known_issue_k128_so_they_can_if_a_liar_has_reported_on_one() {
+    let (mut net, blocks) = (linked(), chain(FIRST, 2));
+    send(&mut net, &blocks);
+    park(&mut net, blocks[0]);
+    net.log(&[report(4, blocks[1].reference(), valid(400))]);
+    approve(&mut net, &blocks[1..]);
+    let mut ended = endings(&net.wait(300));
+    ended.extend(endings(&send(&mut net, &blocks)));
+    ended.extend(endings(&approve(&mut net, &blocks)));
+    assert!(ended.contains(&(1, "accept")));
+    assert_eq!(ended.len(), 2, "the child's slot is closed without a verdict");
+}
+
+#[test]
 fn a_child_that_lapses_in_the_height_that_would_accept_it_needs_new_votes() {
     let (mut net, blocks) = (linked(), chain(FIRST, 2));
     send(&mut net, &blocks);
@@ -282,6 +297,25 @@ fn a_long_wait_fills_only_its_own_shards_room() {
     assert_eq!(standing(&net, blocks[1]), Admissibility::Repeat);
     assert_eq!(approve(&mut net, &blocks[..1]).verdicts.len(), 513);
     assert_eq!(standing(&net, blocks[513]), Admissibility::Admissible);
+}
+
+#[test]
+#[should_panic(expected = "the branch that was given up keeps the new one out")]
+fn known_issue_k150_a_full_chain_takes_a_block_that_names_its_head() {
+    let (mut net, blocks) = (linked(), chain(FIRST, 513));
+    send(&mut net, &blocks[..1]);
+    park(&mut net, blocks[0]);
+    for some in blocks[1..].chunks(32) {
+        assert_eq!(send(&mut net, some).logged.len(), 32);
+        approve(&mut net, some);
+    }
+    net.wait(50);
+    let anew = standing(&net, child(FIRST, 1000));
+    assert_eq!(
+        anew,
+        Admissibility::Admissible,
+        "the branch that was given up keeps the new one out"
+    );
 }
 
 #[test]

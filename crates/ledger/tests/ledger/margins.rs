@@ -1,7 +1,7 @@
 //! From the logging to an undisputed verdict.
 
 use crate::harness::*;
-use lattice_ledger::{AlarmKind, Class, Phase};
+use lattice_ledger::{AlarmKind, Class, MAX_LEDGER_BYTES, Phase};
 use lattice_protocol::*;
 
 fn passes(by: &[ValidatorId], block: BlockRef, pass: fn(u16, BlockRef) -> Entry) -> Vec<Entry> {
@@ -161,6 +161,19 @@ fn a_block_that_splits_a_quorum_near_twice_the_limit_waits_for_the_rest_only_if_
         }
         assert_eq!(net.ledger.verdict_count(), u64::from(time_ms >= 1500), "{time_ms} ms");
     }
+}
+
+/// Of six, two lie and two are cut off for a minute.
+#[test]
+#[should_panic(expected = "a good block is rejected")]
+fn known_issue_k124_a_third_of_liars_beside_an_unheard_third_rejects_no_good_block() {
+    let mut net = Net::new(6, 1, 3);
+    let block = net.submit();
+    net.read_all(&[0, 1], block, valid(400));
+    net.read_all(&[2, 3], block, reading(Finding::Invalid, 400));
+    let mut verdicts = Vec::from_iter((0..60).flat_map(|_| net.wait(1).verdicts));
+    verdicts.extend(net.read_all(&[4, 5], block, valid(400)).verdicts);
+    assert_eq!(verdicts[0].decision, Decision::Accept, "a good block is rejected");
 }
 
 /// A backed block that a third approves and a third cannot run. Any of the thirds may be the liars,
@@ -453,4 +466,19 @@ fn no_accepted_rules_let_a_third_fill_a_sample() {
         let fewer = Change::Rules(rules(validators, 1, checkers - 1));
         assert!(crate::changes::propose(&mut net, 0, &[fewer]).is_err());
     }
+}
+
+#[test]
+#[should_panic(expected = "no snapshot can hold the ledger")]
+fn known_issue_k132_a_thirds_plain_reports_leave_the_ledger_fit_for_a_snapshot() {
+    let mut net = Net::cold(Rules { shards: 320, ..rules(900, 3, 30) });
+    net.greet(0..900);
+    let blocks = (0..2560).map(|nth| Entry::Block(signed(block(nth % 320, nth.into()))));
+    let liars = Vec::from_iter(0..299);
+    for some in net.log(&Vec::from_iter(blocks)).logged.chunks(256) {
+        let lies = |&block| liars.iter().map(move |&by| report(by, block, valid(400)));
+        net.log(&Vec::from_iter(some.iter().flat_map(lies)));
+    }
+    let bytes = postcard::to_stdvec(&net.ledger).unwrap().len();
+    assert!(bytes <= MAX_LEDGER_BYTES, "no snapshot can hold the ledger: {bytes} bytes");
 }

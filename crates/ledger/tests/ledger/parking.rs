@@ -242,6 +242,33 @@ fn known_issue_k26_a_parked_block_puts_a_handover_off_only_once() {
 }
 
 #[test]
+#[should_panic(expected = "its slot is closed without a verdict")]
+fn known_issue_k128_a_lapsed_block_gets_a_verdict_though_its_objector_has_new_keys() {
+    let mut net = Net::new(4, 1, 3);
+    let reference = net.submit();
+    net.log(&[report(1, reference, timeout())]);
+    all_lack(&mut net, [0, 2, 3], reference);
+    let_lapse(&mut net, reference);
+    crate::chains::enact(&mut net, &[keys(1, 0)]);
+    send(&mut net, block(0, 0));
+    all_read(&mut net, 0..4, reference, valid(100));
+    assert_eq!(net.ledger.verdict_count(), 1, "its slot is closed without a verdict");
+}
+
+#[test]
+#[should_panic(expected = "the lost blocks keep a good one out")]
+fn known_issue_k150_a_shard_that_has_lost_a_burst_of_data_takes_a_new_block() {
+    let mut net = Net::new(4, 1, 3);
+    let burst = Vec::from_iter((0..40).map(|slot| Entry::Block(signed(block(0, slot)))));
+    for lost in net.log(&burst).logged {
+        all_lack(&mut net, 0..4, lost);
+    }
+    assert_waits(&mut net, 50);
+    let anew = send(&mut net, block(0, 40));
+    assert_eq!(anew, Admissibility::Admissible, "the lost blocks keep a good one out");
+}
+
+#[test]
 fn a_third_that_claims_to_lack_the_data_parks_nothing() {
     for (validators, checkers) in [(4, 2), (9, 5), (100, 30), (900, 30)] {
         let mut net = Net::new(validators, 1, checkers);

@@ -1,6 +1,6 @@
 //! The longest length of a block's bytes, and each shard's quota (E8).
 
-use crate::{chains::enact, harness::*};
+use crate::{chains::enact, changes::motion, harness::*};
 use lattice_ledger::{Admissibility, Refusal};
 use lattice_protocol::*;
 
@@ -69,4 +69,13 @@ fn a_motion_changes_the_rules_and_breaks_no_promise() {
     net.wait(1);
     let now_us = net.ledger.now_us();
     assert_eq!(net.ledger.kept_until_us(now_us), now_us + 5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "it counts on outdated rules")]
+fn known_issue_k141_a_delayed_motion_on_one_rule_cannot_undo_a_change_of_another() {
+    let mut net = net();
+    let delayed = motion(&net, 1, &[DataRules { longest_bytes: 30 * MIB, ..RULES }.into()]);
+    enact(&mut net, &[DataRules { kept_s: 24 * RULES.kept_s, ..RULES }.into()]);
+    assert!(net.ledger.wants_petition(&delayed).is_err(), "it counts on outdated rules");
 }

@@ -134,7 +134,7 @@ fn rules_that_only_a_release_allowed_still_give_verdicts() {
     }
 }
 
-/// A network of protocol 3 or 5. `net` shows what an upgrade would make of it now.
+/// A network of protocol 3, 5 or 7. `net` shows what an upgrade would make of it now.
 struct Released {
     frozen: FrozenLedger,
     header: Header,
@@ -158,10 +158,17 @@ impl Released {
         };
         let (beacon, packed_reports) =
             ((self.header.digest(), Signature::default()), [(); 0].to_vec());
-        let (packed, skipped) = ((beacon, released(entries), packed_reports), Signers::default());
+        let entries = Vec::from_iter(entries);
+        let (packed, skipped) =
+            ((beacon, released(entries.clone()), packed_reports), Signers::default());
         let (readings, is_crowded, puts_off_changes) = ([(); 0].to_vec(), false, false);
         let body = match self.header.version {
             3 => postcard::to_stdvec(&(packed, petitions, skipped)),
+            7 => {
+                let (packed, none) = ((beacon, &entries, &readings), &readings);
+                let rest = (skipped, [false; 3], none, none);
+                postcard::to_stdvec(&(packed, [none; 3], petitions, rest))
+            }
             _ => postcard::to_stdvec(&(
                 packed,
                 readings,
@@ -390,4 +397,24 @@ fn known_issue_k66_an_old_block_gets_its_verdict_however_late_its_data_comes() {
     net.log(&Vec::from_iter((0..4).map(|id| lacks(id, block))));
     assert!(net.wait(300).lapsed.is_empty(), "it has lapsed");
     assert_eq!(net.read_all(&[0, 1, 2, 3], block, valid(400)).verdicts[0].decision, Accept);
+}
+
+/// Validators 0 and 1 have deleted its bytes at the lapse, so at most one holds them.
+#[test]
+#[should_panic(expected = "it is accepted on votes from before its lapse")]
+fn known_issue_k118_votes_that_protocol_7_restored_do_not_count_after_the_switch() {
+    let (mut old, sent) = (Released::new(7, rules(4, 1, 3)), Entry::Block(signed(block(0, 0))));
+    let block = block(0, 0).reference();
+    old.log(Vec::from_iter((0..4).map(|by| old.net.hello(by, PROBE_NS))), &[]);
+    old.log([sent], &[]);
+    old.log([0, 1].map(|by| read(by, block, valid(100))), &[]);
+    old.log([2, 3].map(|by| lacks(by, block)), &[]);
+    (0..300).for_each(|_| old.log([], &[]));
+    assert!(old.net.ledger.lapsed_block(0, 0).is_some());
+    old.log([sent], &[]);
+    assert!(old.net.open(block).may_lapse());
+    let mut verdicts = old.net.read_all(&[2], block, valid(100)).verdicts;
+    verdicts.extend((0..60).flat_map(|_| old.net.wait(1).verdicts));
+    let is_accepted = verdicts.iter().any(|it| it.decision == Accept);
+    assert!(!is_accepted, "it is accepted on votes from before its lapse");
 }

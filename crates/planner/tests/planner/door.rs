@@ -1,6 +1,7 @@
 //! W10: the order in which a leader logs waiting blocks.
 
 mod lines;
+mod waits;
 
 use crate::{harness::*, planned::Planned};
 use lattice_ledger::{AlarmKind, OWN_PLACES, SPARE_PLACES, max_signatures};

@@ -1,5 +1,7 @@
 use crate::{committee, genesis, secret, single_changes};
-use lattice_protocol::{Change, Committee, Factor, Genesis, GenesisError, Motion, Rules, Secret};
+use lattice_protocol::{
+    Change, Committee, Factor, Genesis, GenesisError, HexBytes, Identity, Motion, Rules, Secret,
+};
 
 fn refusal(change: impl FnOnce(&mut Genesis)) -> GenesisError {
     let mut genesis = genesis(4);
@@ -157,4 +159,21 @@ fn later_limits_refuse_new_rules_and_leave_a_released_genesis_valid() {
         assert_eq!(taken, Ok(()));
         assert!(refused.is_err_and(|why| why.0.contains(cause)), "{cause}");
     }
+}
+
+/// Rosters and the log give a key to the first who shows it, so a copier puts its owner out.
+#[test]
+#[should_panic(expected = "an identity with copied keys is sound")]
+fn known_issue_k134_no_one_can_prove_an_identity_with_anothers_keys() {
+    let [own, first, second] = [0, 1, 2].map(|nth| Secret::test_validator(1, nth).identity());
+    let voting = blst::min_sig::SecretKey::key_gen(&[7; 32], &[]).unwrap();
+    let mut copier = Identity {
+        voting_key: HexBytes(voting.sk_to_pk().compress()),
+        link_key: first.link_key,
+        draw_key: second.draw_key,
+        ..own
+    };
+    let domain = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+    copier.possession = HexBytes(voting.sign(&copier.each_key().concat(), domain, &[]).compress());
+    assert!(copier.check().is_err(), "an identity with copied keys is sound");
 }

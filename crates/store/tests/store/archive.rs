@@ -3,8 +3,15 @@ use lattice_protocol::{
     Finding, Reading, Report, Verdict,
     merkle::{Frontier, root_from_path},
 };
-use lattice_store::{Archive, DataFile, Disk, MemoryDisk, StoreError};
-use std::{sync::Arc, thread};
+use lattice_store::{Archive, BlockFiles, DataFile, Disk, MemoryDisk, StoreError};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+};
 
 fn empty() -> Archive {
     open(&Arc::new(MemoryDisk::new())).unwrap().archive
@@ -172,4 +179,56 @@ fn a_report_is_denied_only_if_its_verdict_came_with_all_that_counted() {
     assert_eq!(denied(&open(&disk).unwrap().archive), [7, 8]);
     disk.set_len(DataFile::Index, 0).unwrap();
     assert_eq!(denied(&open(&disk).unwrap().archive), [0; 0]);
+}
+
+/// Counts the bytes that are read of the index.
+#[derive(Debug)]
+struct Metered(MemoryDisk, AtomicUsize);
+
+impl Disk for Metered {
+    fn len(&self, file: DataFile) -> io::Result<u64> {
+        self.0.len(file)
+    }
+
+    fn read_at(&self, file: DataFile, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if file == DataFile::Index {
+            self.1.fetch_add(buffer.len(), Ordering::Relaxed);
+        }
+        self.0.read_at(file, offset, buffer)
+    }
+
+    fn write_at(&self, file: DataFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(file, offset, bytes)
+    }
+
+    fn set_len(&self, file: DataFile, len: u64) -> io::Result<()> {
+        self.0.set_len(file, len)
+    }
+
+    fn sync(&self, file: DataFile) -> io::Result<()> {
+        self.0.sync(file)
+    }
+
+    fn block_files(&self) -> Arc<dyn BlockFiles> {
+        self.0.block_files()
+    }
+
+    fn in_background(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.in_background(job);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a start's reads grow with the history")]
+fn known_issue_k157_a_start_reads_about_as_much_of_a_long_history_as_of_a_short_one() {
+    let [short, long] = [5_000, 40_000].map(|count| {
+        let disk = Arc::new(MemoryDisk::new());
+        let archive = open(&disk).unwrap().archive;
+        archive.append(&verdicts(0..count)).unwrap();
+        archive.flush().unwrap();
+        let metered = Arc::new(Metered(disk.copy(), AtomicUsize::new(0)));
+        let _store = lattice_store::open(metered.clone(), &crate::NETWORK, 3).unwrap();
+        metered.1.load(Ordering::Relaxed)
+    });
+    assert!(long <= 2 * short, "a start's reads grow with the history: {short} and {long} bytes");
 }
