@@ -101,7 +101,7 @@ async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver
                     true => books.debts.skip(&settled.ledger),
                     false => books.review(folder, &node, &settled.ledger),
                 }
-                books.mark(folder, &lost, now);
+                books.mark(folder, &settled.ledger, &lost, now);
                 node.show_arrears(books.arrears(folder, &settled, &lost));
                 books
             });
@@ -146,15 +146,21 @@ impl Books {
     }
 
     /// There is no mark while the node is refilling, so that a restart goes on with that.
-    fn mark(&mut self, folder: &BlockFolder, lost: &BTreeSet<Part>, now: Instant) {
+    fn mark(&mut self, folder: &BlockFolder, ledger: &Ledger, lost: &BTreeSet<Part>, now: Instant) {
         if !self.debts.are_counted() {
             return;
         }
         let mut sought = self.debts.owed.iter().filter(|(part, _)| !lost.contains(part));
         self.refill_us.take_if(|back_us| sought.all(|(_, debt)| debt.place.logged_us > *back_us));
         if self.refill_us.is_none() && now >= self.mark_due {
-            folder.set_mark(Some(self.debts.first_unpaid()));
-            self.mark_due = now + MARKS_APART;
+            let is_erased = folder.set_mark(Some(self.debts.first_unpaid()));
+            if is_erased {
+                self.debts.note(Gap::absence(0, ledger));
+                // A new scrub begins with a listing, before the verdicts are read again.
+                (self.scrub, self.refill_us) = (Scrub::default(), Some(ledger.now_us()));
+            } else {
+                self.mark_due = now + MARKS_APART;
+            }
         }
     }
 

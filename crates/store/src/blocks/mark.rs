@@ -36,28 +36,33 @@ impl BlockFolder {
         self.mark.lock().map(|it| it.0)
     }
 
+    /// Returns whether the old mark was gone. The folder has then been erased, and is left without one.
+    ///
     /// A failure costs only more fetching after the next start, so it is just logged.
-    pub fn set_mark(&self, next: Option<u64>) {
-        let new = next.map(Mark);
-        let old = std::mem::replace(&mut *self.mark.lock(), new);
-        if old != new
-            && let Err(cause) = self.replace_mark(old, new)
-        {
+    pub fn set_mark(&self, next: Option<u64>) -> bool {
+        let (old, new) = (*self.mark.lock(), next.map(Mark));
+        let replaced = self.replace_mark(old, new);
+        let is_erased = old.is_some() && replaced.as_ref().is_err_and(|it| it.kind() == NotFound);
+        if is_erased || replaced.is_ok() || new.is_none() {
+            *self.mark.lock() = new.filter(|_| !is_erased);
+        }
+        let synced =
+            replaced.and_then(|()| if old == new { Ok(()) } else { self.files.sync_names() });
+        if is_erased {
+            tracing::error!("the folder `blocks` has been erased, so this node refills it");
+        } else if let Err(cause) = synced {
             tracing::warn!(%cause, "cannot note in the folder `blocks` how far it has its share");
         }
+        is_erased
     }
 
     fn replace_mark(&self, old: Option<Mark>, new: Option<Mark>) -> io::Result<()> {
-        let make = |name: &str| self.files.write(name, &Bytes::new());
         match (old.map(Mark::name), new.map(Mark::name)) {
-            (Some(old), Some(new)) => match self.files.rename(&old, &new) {
-                Err(cause) if cause.kind() == NotFound => make(&new)?,
-                renamed => renamed?,
-            },
-            (None, Some(new)) => make(&new)?,
-            (Some(old), None) => self.files.remove(&old)?,
-            (None, None) => {}
+            // Even to the same name, which shows whether it is still there.
+            (Some(old), Some(new)) => self.files.rename(&old, &new),
+            (None, Some(new)) => self.files.write(&new, &Bytes::new()),
+            (Some(old), None) => self.files.remove(&old),
+            (None, None) => Ok(()),
         }
-        self.files.sync_names()
     }
 }
