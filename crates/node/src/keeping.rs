@@ -1,5 +1,6 @@
 //! The store's folder of blocks' bytes, as the carrier and the door use it, and what the node owes it (P8).
 
+mod comeback;
 mod debts;
 mod owner;
 mod restock;

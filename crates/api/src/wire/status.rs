@@ -128,7 +128,7 @@ pub struct Status {
     /// Those of them that the other validators say they lack too.
     #[serde(default)]
     pub lost_files: u64,
-    /// Whether its folder is new, wiped or restored, and still lacks files that may be had. `/health` then
+    /// Whether it still lacks files that may be had, after a start or a wipe of its folder. `/health` then
     /// gives 503.
     #[serde(default)]
     pub refilling: bool,

@@ -80,6 +80,10 @@ impl Debts {
         self.unread.is_empty()
     }
 
+    pub fn are_counted_from(&self, first_verdict: u64) -> bool {
+        self.unread.iter().all(|it| it.sequences.end <= first_verdict)
+    }
+
     /// In place of [`Self::review`], while no verdict keeps anything and the folder is empty.
     pub fn skip(&mut self, ledger: &Ledger) {
         let changes = self.owed.keys().map(|&part| (part, false)).collect();

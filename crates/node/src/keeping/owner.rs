@@ -3,6 +3,7 @@
 
 use super::{
     Keeping,
+    comeback::Comeback,
     debts::{Debts, Promises},
     restock::Restock,
     share::{Gap, Lookout, Sight},
@@ -30,7 +31,7 @@ pub struct Arrears {
     pub files: u64,
     /// Those of them that its peers say they lack too.
     pub lost_files: u64,
-    /// Its folder was wiped or restored, and still lacks a file that may yet be had.
+    /// Its folder was wiped or may have been restored, and still lacks a file that may yet be had.
     pub is_refilling: bool,
     /// What is wrong with the files that it has.
     pub fault: Option<String>,
@@ -42,8 +43,7 @@ impl Arrears {
     /// Before the first round.
     pub(crate) fn uncounted(node: &Handle) -> Self {
         let may_owe = node.is_ready() && node.settled().ledger.may_keep_bytes();
-        let is_refilling = may_owe && node.archive().blocks().mark().is_none();
-        Self { files: may_owe.into(), is_refilling, ..Self::default() }
+        Self { files: may_owe.into(), is_refilling: may_owe, ..Self::default() }
     }
 
     /// Whether the node needs nothing more of a leaver that knows this era, and has seen the log up to this time.
@@ -91,7 +91,7 @@ async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver
         }
         let (settled, now) = (node.settled(), Instant::now());
         let is_idle = !settled.ledger.may_keep_bytes() && folder.bytes().files == 0;
-        if is_idle && books.refill_us.is_none() {
+        if is_idle && !books.is_refilling() {
             books.debts.skip(&settled.ledger);
             node.show_arrears(books.arrears(folder, &settled, &BTreeSet::new()));
         } else {
@@ -101,6 +101,7 @@ async fn own(node: Handle, first: Arc<Ledger>, mut gaps: mpsc::UnboundedReceiver
                     true => books.debts.skip(&settled.ledger),
                     false => books.review(folder, &node, &settled.ledger),
                 }
+                books.comeback.take_if(|it| it.is_over(&books.debts, folder, &lost));
                 books.mark(folder, &settled.ledger, &lost, now);
                 node.show_arrears(books.arrears(folder, &settled, &lost));
                 books
@@ -124,8 +125,9 @@ struct Books {
     debts: Debts,
     scrub: Scrub,
     mark_due: Instant,
-    /// While the node is refilling, the log time at which it came back.
+    /// While the node refills a folder that has no mark, the log time at which that began.
     refill_us: Option<u64>,
+    comeback: Option<Comeback>,
 }
 
 impl Books {
@@ -136,7 +138,12 @@ impl Books {
         let mut debts = Debts::new(node.validator());
         debts.note(Gap::absence(mark.unwrap_or(0), &ledger));
         let refill_us = mark.is_none().then(|| ledger.now_us());
-        Self { debts, scrub: Scrub::default(), mark_due: Instant::now(), refill_us }
+        let comeback = mark.map(|mark| Comeback::new(mark, ledger.now_us()));
+        Self { debts, scrub: Scrub::default(), mark_due: Instant::now(), refill_us, comeback }
+    }
+
+    fn is_refilling(&self) -> bool {
+        self.refill_us.is_some() || self.comeback.is_some()
     }
 
     fn review(&mut self, folder: &BlockFolder, node: &Handle, ledger: &Ledger) {
@@ -145,7 +152,7 @@ impl Books {
         self.debts.review(folder, &Promises { ledger, retention: &node.retention(), verdict });
     }
 
-    /// There is no mark while the node is refilling, so that a restart goes on with that.
+    /// There is no mark until a wiped folder is refilled, so that a restart goes on with that.
     fn mark(&mut self, folder: &BlockFolder, ledger: &Ledger, lost: &BTreeSet<Part>, now: Instant) {
         if !self.debts.are_counted() {
             return;
@@ -173,7 +180,7 @@ impl Books {
         Arrears {
             files: overdue.clone().count().max((!self.debts.are_counted()).into()) as u64,
             lost_files: overdue.filter(|(part, _)| lost.contains(part)).count() as u64,
-            is_refilling: self.refill_us.is_some(),
+            is_refilling: self.is_refilling(),
             fault: folder.fault(),
             paid: (era, paid_us),
         }
