@@ -4,6 +4,7 @@
 //! the log, and the node tells the folder anew after each start.
 
 mod files;
+mod gone;
 mod holdings;
 mod mark;
 mod scrub;
@@ -47,20 +48,27 @@ pub struct BlockFolder {
     naming: Mutex<()>,
     writes: Mutex<Writes>,
     mark: Mutex<Option<Mark>>,
+    listed: Mutex<gone::Listed>,
     /// The names of files that could not be deleted, each with the cause.
     stuck: Mutex<BTreeMap<String, String>>,
 }
 
 impl BlockFolder {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let (files, (holdings, naming, writes, mark, stuck)) = (disk.block_files(), <_>::default());
-        let folder = Self { disk, files, holdings, naming, writes, mark, stuck };
-        for name in folder.files.list()? {
+        let (holdings, naming, writes, mark, listed, stuck) = <_>::default();
+        let files = disk.block_files();
+        let folder = Self { disk, files, holdings, naming, writes, mark, listed, stuck };
+        let names = folder.files.list()?;
+        let lacks_some = names.iter().any(|name| name == gone::LIST);
+        for name in names {
             let spare = match Mark::named(&name) {
                 Some(mark) => folder.find_mark(mark),
                 None => folder.holdings.lock().find(name),
             };
             spare.inspect(|name| _ = folder.delete(name));
+        }
+        if lacks_some {
+            folder.recall_the_gone();
         }
         Ok(folder)
     }
@@ -161,7 +169,7 @@ impl BlockFolder {
         None
     }
 
-    /// Frees what nothing keeps.
+    /// Frees what nothing keeps, and notes on the disk what is gone.
     pub fn tend(&self, outlook: &Outlook) {
         let due = self.holdings.lock().review(outlook);
         for part in due {
@@ -171,6 +179,9 @@ impl BlockFolder {
                 // So its turn comes again.
                 self.holdings.lock().find(name);
             }
+        }
+        if let Err(cause) = self.list_the_gone() {
+            tracing::warn!(%cause, "cannot note in the folder `blocks` which files are gone");
         }
     }
 

@@ -114,6 +114,20 @@ impl Holdings {
         None
     }
 
+    /// For a file that an earlier run has found gone. It does nothing if the folder has that part.
+    pub fn miss(&mut self, name: &str) {
+        if let Some((part, _)) = parse(name)
+            && self.find(name.into()).is_none()
+        {
+            self.parts.entry(part).and_modify(|it| it.health = Health::Damaged);
+        }
+    }
+
+    pub fn damaged_names(&self) -> impl Iterator<Item = String> {
+        let damaged = self.parts.iter().filter(|(_, it)| it.health == Health::Damaged);
+        damaged.map(|(part, it)| name_of(part, it.ending))
+    }
+
     pub fn has(&self, part: &Part) -> bool {
         self.parts.get(part).is_some_and(Holding::is_held)
     }

@@ -1,4 +1,4 @@
-//! The one thing that the folder notes: an empty file whose name says how far it has its share.
+//! An empty file whose name says how far the folder has its share.
 //!
 //! A folder without one is new, wiped or restored.
 
