@@ -226,6 +226,71 @@ async fn a_wiped_node_waits_two_minutes_for_the_word_of_a_validator_that_is_down
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_folder_that_is_erased_under_a_running_node_has_no_mark_until_it_is_refilled() {
+    let cluster = Cluster::on_volumes(4, 3600).await;
+    cluster.accept(1..2, 0..4).await;
+    let mark = || cluster.node(3).archive().blocks().mark();
+    // The mark stands still in the first turn, and would move in the second.
+    for later_slots in [2..2, 2..3] {
+        pass(35).await;
+        let ends = [0, 1, 2].map(|node| cluster.jam(node, 1));
+        fs::remove_dir_all(cluster.volume(3).folder()).unwrap();
+        cluster.accept(later_slots, 0..3).await;
+        pass(5).await;
+        assert_eq!((mark(), cluster.node(3).arrears().is_refilling), (None, true));
+        ends.into_iter().for_each(|end| end());
+        pass(40).await;
+        assert_eq!((cluster.holds(3, 0..2), cluster.node(3).arrears().is_refilling), (2, false));
+        assert!(mark().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_the_disk_does_not_show_is_refilling_while_files_still_come() {
+    let mut cluster = Cluster::on_volumes(4, 3600).await;
+    cluster.accept(1..4, 0..4).await;
+    pass(35).await;
+    cluster.kill(3);
+    let ends = [1, 2].map(|slot| [0, 1, 2].map(|node| cluster.jam(node, slot)));
+    // Only `blocks` goes back, to before these blocks.
+    let folder = cluster.volume(3).folder();
+    fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+    fs::write(folder.join("read-0"), "").unwrap();
+    cluster.start(3, None);
+    pass(70).await;
+    assert!(cluster.node(3).is_ready() && cluster.node(3).arrears().is_refilling);
+    let [first, second] = ends;
+    first.into_iter().for_each(|end| end());
+    pass(100).await;
+    assert_eq!((cluster.holds(3, 0..4), cluster.node(3).arrears().is_refilling), (3, true));
+    pass(70).await;
+    let arrears = cluster.node(3).arrears();
+    assert_eq!((arrears.files, arrears.is_refilling), (1, false));
+
+    second.into_iter().for_each(|end| end());
+    cluster.restart_one(3);
+    pass(45).await;
+    assert_eq!((cluster.holds(3, 0..4), cluster.node(3).arrears().is_refilling), (4, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_many_a_restart_forgets_no_file_that_was_found_gone() {
+    let mut cluster = Cluster::on_volumes(36, 3600).await;
+    cluster.accept(1..3, 0..4).await;
+    let volume = cluster.volume(3).clone();
+    volume.is_full.store(true, Relaxed);
+    (0..3).for_each(|slot| fs::remove_file(volume.file_of(&part(slot)).unwrap()).unwrap());
+    pass(23).await;
+    assert_eq!(cluster.node(3).arrears().files, 3);
+    cluster.kill(3);
+    volume.is_full.store(false, Relaxed);
+    cluster.start(3, None);
+    pass(15).await;
+    assert_eq!(cluster.holds(3, 0..3), 3);
+    assert!(!volume.folder().join("gone").exists());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leaver_is_not_released_while_the_seated_lack_what_it_keeps() {
     let mut cluster = Cluster::on_volumes(4, 100).await;
     (0..3).for_each(|node| cluster.volume(node).is_full.store(true, Relaxed));
