@@ -121,7 +121,7 @@ fn their_long_answers_get_no_more_datagrams_than_anothers_short_ones() {
 
 #[test]
 #[should_panic(expected = "short answers get less of the line")]
-fn known_issue_their_long_answers_get_no_more_of_the_line_than_anothers_short_ones() {
+fn known_issue_k175_their_long_answers_get_no_more_of_the_line_than_short_ones() {
     assert!(share_of_short_answers() > 0.6 / 300.0, "short answers get less of the line");
 }
 
