@@ -2,8 +2,9 @@
 
 use crate::cluster::{Cluster, Machine, first_address, handovers, pass};
 use lattice_node::{FoundSeat, Handle, Node, anchor_in, find_seat};
+use lattice_ordering::{CertifiedBallot, Claim, DraftMemory, SigningRecord};
 use lattice_protocol::*;
-use lattice_store::{DataFile, Disk};
+use lattice_store::{DataFile, Disk, Found, SigningStore};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
 
@@ -148,6 +149,26 @@ impl Electorate {
         up.iter().for_each(|&node| self.cluster.start(node, None));
     }
 
+    /// The first restart raises their locks to the batch that waits.
+    async fn restart_the_founders_twice(&mut self, between: fn(&Cluster, usize)) {
+        self.restart_the_founders();
+        pass(45).await;
+        let up = Vec::from_iter((0..4).filter(|&node| self.crashed != Some(node)));
+        up.iter().for_each(|&node| self.cluster.kill(node));
+        up.iter().for_each(|&node| between(&self.cluster, node));
+        up.iter().for_each(|&node| self.cluster.start(node, None));
+        pass(45).await;
+    }
+
+    /// Founder 2 is down and the other newcomer restarts, so the new set needs the late one to be welcomed.
+    async fn assert_a_late_newcomer_stands_in_after_two_restarts(between: fn(&Cluster, usize)) {
+        let mut network = Self::elect_a_bare_quorum(|it| it.crash(2)).await;
+        network.restart_the_founders_twice(between).await;
+        network.stop_seeking(4);
+        (4..6).for_each(|node| network.seek(node));
+        network.assert_goes_on_without(0..3).await;
+    }
+
     fn has_seated_one(&self) -> bool {
         self.seeking.values().any(JoinHandle::is_finished)
     }
@@ -260,16 +281,34 @@ async fn a_late_newcomer_stands_in_for_a_founder_who_crashed_before_the_handover
     }
 }
 
-/// Their records then no longer show that they have cast no finalize vote, so they welcome no one.
+#[tokio::test(start_paused = true)]
+async fn founders_that_restart_twice_in_the_wait_still_welcome_the_elected() {
+    Electorate::assert_a_late_newcomer_stands_in_after_two_restarts(|_, _| {}).await;
+}
+
+/// It does not say whether its lock is a vote.
+fn save_record_as_0_7_0(cluster: &Cluster, node: usize) {
+    let (signing, history) = (cluster.machines[node].signing.clone(), cluster.committee.history());
+    let (mut store, found) = SigningStore::open(signing, history, node as ValidatorId).unwrap();
+    let Found::Record(bytes) = found else { panic!("{found:?}") };
+    let known: (SigningRecord, Claim, DraftMemory, Vec<CertifiedBallot>) =
+        postcard::from_bytes(&bytes).unwrap();
+    store.save(postcard::to_stdvec(&known).unwrap()).unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_wait_for_the_elected_ends_though_no_founder_can_welcome_them() {
     let mut network = Electorate::elect_a_bare_quorum(|it| it.wipe(4)).await;
-    for _ in 0..2 {
-        network.restart_the_founders();
-        pass(45).await;
-    }
+    network.restart_the_founders_twice(save_record_as_0_7_0).await;
     (4..6).for_each(|node| network.seek(node));
     network.assert_goes_on_without(0..2).await;
+}
+
+/// No one can welcome the late one, so too few are intact (`journal/locks-that-are-no-votes.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "node 0")]
+async fn known_issue_k126_the_elected_start_though_0_7_0_has_restarted_in_the_wait_for_them() {
+    Electorate::assert_a_late_newcomer_stands_in_after_two_restarts(save_record_as_0_7_0).await;
 }
 
 /// The election waits for two absent newcomers. The founders go back to snapshots from before it.
