@@ -56,7 +56,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     ratchet::check_taken_over(&config.data)?;
     let outcome = match SigningFile::signer(&path)? {
         Some((history, _)) if history != *genesis.history() => Err(Incomplete::Blank),
-        _ => trust_record(Arc::new(record), inspect(&config, &genesis)?.0, &genesis, me)?,
+        _ => {
+            trust_record(Arc::new(record), inspect(&config, &genesis)?.0, &genesis, (me, &secrets))?
+        }
     };
     let path = path.display();
     outcome.map_err(|why| {

@@ -20,8 +20,10 @@
 use super::claims::{self, begin_log, reset, trust};
 use crate::{NodeError, has_batch_past_anchor, histories::certificates_in, record::Record};
 use lattice_ordering::{Claim, SigningRecord};
-use lattice_protocol::{Committee, Digest, ValidatorId, VoteKind};
-use lattice_store::{DataFile, Disk, Found, Journaled, SigningDisk, SigningStore, StoreError};
+use lattice_protocol::{Committee, Digest, Secret, Tenure, ValidatorId, VoteKind, era_of};
+use lattice_store::{
+    DataFile, Disk, Found, Journaled, Known, SigningDisk, SigningStore, StoreError,
+};
 use std::sync::Arc;
 
 /// Why this validator's part in the history has begun already.
@@ -116,7 +118,7 @@ pub fn trust_record(
     signing: Arc<dyn SigningDisk>,
     folder: Arc<dyn Disk>,
     genesis: &Committee,
-    me: ValidatorId,
+    (me, secrets): (ValidatorId, &[Secret]),
 ) -> Result<Result<(), Incomplete>, NodeError> {
     let (_, found) = SigningStore::open(signing.clone(), genesis.history(), me)?;
     let (record, claim) = claims::decode(&found)?;
@@ -125,7 +127,7 @@ pub fn trust_record(
     match claim {
         Claim::RolledBack => Ok(Err(Incomplete::RolledBack)),
         Claim::Lost | Claim::First if !holds_votes(&record, genesis) => Ok(Err(Incomplete::Blank)),
-        _ if !is_partial && has_later_vote(folder, genesis, me, &record) => {
+        _ if !is_partial && has_later_vote(folder, genesis, (me, secrets), &record) => {
             Ok(Err(Incomplete::RolledBack))
         }
         _ => trust(signing, genesis.history(), me).map(Ok),
@@ -136,10 +138,33 @@ pub fn trust_record(
 fn has_later_vote(
     folder: Arc<dyn Disk>,
     genesis: &Committee,
-    me: ValidatorId,
+    (me, secrets): (ValidatorId, &[Secret]),
     record: &SigningRecord,
 ) -> bool {
     let covered = record.voted.max(record.locked_view()).max(genesis.anchored_view());
+    let first_era = first_era_in_seat(folder.clone(), genesis, me, secrets).unwrap_or(0);
+    let is_later = |view| view > covered && era_of(view) >= first_era;
     let certificates = certificates_in(genesis, folder).unwrap_or_default();
-    certificates.iter().any(|it| it.ballot.view > covered && it.certificate.signers.contains(me))
+    certificates.iter().any(|it| is_later(it.ballot.view) && it.certificate.signers.contains(me))
+}
+
+/// When a handover gave the seat to the operator of these keys. Its earlier signatures are another's.
+fn first_era_in_seat(
+    folder: Arc<dyn Disk>,
+    genesis: &Committee,
+    me: ValidatorId,
+    secrets: &[Secret],
+) -> Option<u64> {
+    let mut handovers = Vec::new();
+    Known::read_each(genesis.clone().into(), folder, |mut handover| {
+        handover.changes.retain(|change| change.validator() == Some(me));
+        handovers.extend(Some(handover).filter(|it| !it.changes.is_empty()));
+    });
+    let tenures = Tenure::all(genesis.genesis(), me, &handovers);
+    let is_held =
+        |it: &Tenure| secrets.iter().any(|key| key.signing_key() == it.identity.signing_key);
+    // It may have deleted the keys that it has since replaced.
+    let first =
+        tenures[..=tenures.iter().position(is_held)?].iter().rfind(|it| it.is_new_operator)?;
+    Some(era_of(first.after?.view) + 1)
 }

@@ -1,10 +1,10 @@
 //! Those who lose an election can switch off at its handover.
 
 use crate::cluster::{Cluster, Machine, first_address, handovers, pass};
-use lattice_node::{FoundSeat, Handle, Node, anchor_in, find_seat};
+use lattice_node::{FoundSeat, Handle, Incomplete, Node, anchor_in, find_seat, trust_record};
 use lattice_ordering::{CertifiedBallot, Claim, DraftMemory, SigningRecord};
 use lattice_protocol::*;
-use lattice_store::{DataFile, Disk, Found, SigningStore};
+use lattice_store::{DataFile, Disk, Found, MemorySigningDisk, SigningStore};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::task::JoinHandle;
 
@@ -309,6 +309,46 @@ async fn the_wait_for_the_elected_ends_though_no_founder_can_welcome_them() {
 #[should_panic(expected = "node 0")]
 async fn known_issue_k126_the_elected_start_though_0_7_0_has_restarted_in_the_wait_for_them() {
     Electorate::assert_a_late_newcomer_stands_in_after_two_restarts(save_record_as_0_7_0).await;
+}
+
+/// Her folder is full of certificates that her seat's last operator has signed.
+#[tokio::test(start_paused = true)]
+async fn trust_counts_the_votes_of_a_seat_only_against_the_operator_who_cast_them() {
+    let mut network = Electorate::of(4).await;
+    network.elect(0..4).await;
+    network.until(|it| it.seeking.values().all(JoinHandle::is_finished)).await;
+    let Electorate { cluster, seeking, .. } = &mut network;
+    let trusts = |cluster: &Cluster, me: ValidatorId, secret: Secret| {
+        let signing = Arc::<MemorySigningDisk>::default();
+        let blank =
+            (SigningRecord::default(), Claim::Own, DraftMemory::default(), [(); 0].as_slice());
+        let (mut store, _) =
+            SigningStore::open(signing.clone(), cluster.committee.history(), me).unwrap();
+        store.save(postcard::to_stdvec(&blank).unwrap()).unwrap();
+        let folder = Arc::new(cluster.machines[4 + usize::from(me)].disk.copy());
+        trust_record(signing, folder, &cluster.committee, (me, &[secret])).unwrap()
+    };
+    let refused = |cluster: &Cluster, key: fn(ValidatorId) -> Secret| {
+        (0..4).filter(|&me| trusts(cluster, me, key(me)) == Err(Incomplete::RolledBack)).count()
+    };
+    let (newcomer, leaver) =
+        (|me| Secret::test_newcomer(0, me), |me| Secret::test_validator(0, me));
+    (0..4).for_each(|node| cluster.kill(node));
+    for (node, search) in std::mem::take(seeking) {
+        cluster.machines[node].found = Some(search.await.unwrap());
+    }
+    // Each takes its seat alone, so none can vote.
+    for node in 4..8 {
+        cluster.start(node, None);
+        pass(3).await;
+        cluster.kill(node);
+    }
+    assert_eq!(refused(cluster, newcomer), 0);
+    assert!(refused(cluster, leaver) >= 3);
+
+    (4..8).for_each(|node| cluster.start(node, None));
+    pass(60).await;
+    assert!(refused(cluster, newcomer) >= 3, "a blank record now lacks their own votes");
 }
 
 /// The election waits for two absent newcomers. The founders go back to snapshots from before it.
