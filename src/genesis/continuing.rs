@@ -87,8 +87,9 @@ pub fn run(args: &Args, out: &Path, output: Output) -> anyhow::Result<ExitCode> 
         false => Node::verdicts_lacking(&genesis, folder.clone())?,
     };
     let era = Known::read(genesis.clone().into(), folder.clone()).committee.era();
-    let mut doubts =
-        Vec::from_iter(nodes.doubts(final_height, era).chain(nodes.doubt_of_folder(seat)));
+    let mut doubts = Vec::from_iter(
+        nodes.doubts(final_height, era).chain(nodes.doubt_of_folder(seat, era_of(anchor.view))),
+    );
     doubts.extend((era < era_of(anchor.view)).then(|| {
         format!("its handovers lead only to era {era}, and its node must first get the rest back")
     }));

@@ -165,8 +165,14 @@ impl Survey {
 
     /// A status does not show batches past the final height, whose verdicts may have been served.
     /// A folder knows of them all once its node has read its record and has heard the others.
-    pub fn doubt_of_folder(&self, seat: Option<ValidatorId>) -> Option<String> {
-        let mut own = self.validators().filter(|(_, it)| Some(it.validator) == seat).peekable();
+    /// `batch_era` is that of the folder's newest batch.
+    pub fn doubt_of_folder(&self, seat: Option<ValidatorId>, batch_era: u64) -> Option<String> {
+        // A leaver shares its seat's number with its successor, but gets no batch of an era without it.
+        let may_be_own = |it: &Status| {
+            Some(it.validator) == seat
+                && !matches!(it.wait, Some(Wait::Key { era }) if era <= batch_era)
+        };
+        let mut own = self.validators().filter(|(_, it)| may_be_own(it)).peekable();
         if own.peek().is_none() {
             return Some(
                 "its own node is not among those that answered: start it, and name it".into(),
@@ -192,7 +198,8 @@ impl Survey {
                 Wait::Key { era } => {
                     return Some(format!(
                         "{node} lacks its seat or its key in era {era}, so it has not heard what the \
-                         validators have made since: use a folder of theirs"
+                         validators have made since: use a folder of theirs. If this one is its \
+                         successor's, leave the leaver out of --ask"
                     ));
                 }
                 Wait::Release { protocol } => {
@@ -296,7 +303,7 @@ mod tests {
             let mut nodes = survey([status(5, ALONE, 20), bare.clone()]);
             nodes.0[1] = Holding { life, ..Holding::new("node".into(), Some(bare)) };
             assert!(!nodes.is_open());
-            assert_eq!(nodes.doubt_of_folder(Some(0)), None);
+            assert_eq!(nodes.doubt_of_folder(Some(0), 0), None);
             assert!(
                 nodes.doubts(5, 0).any(|it| it.contains("does not show what its folder holds"))
             );
@@ -311,8 +318,20 @@ mod tests {
         let mut nodes = survey([status(5, ALONE, 20), newcomer.clone()]);
         nodes.0[1] = Holding { life, ..Holding::new("node".into(), Some(newcomer)) };
         assert!(nodes.doubts(5, 0).any(|it| it.contains("on a copy of its data folder")));
-        assert_eq!(nodes.doubts(9, 0).chain(nodes.doubt_of_folder(Some(0))).next(), None);
+        assert_eq!(nodes.doubts(9, 0).chain(nodes.doubt_of_folder(Some(0), 0)).next(), None);
         assert_eq!(Vec::from_iter(nodes.suppliers(5)), [0]);
+    }
+
+    #[test]
+    fn a_leaver_is_not_taken_for_the_node_of_its_successors_folder() {
+        let leaver = status(5, Some(Wait::Key { era: 1 }), 20);
+        let mut nodes = survey([leaver, status(9, ALONE, 20)]);
+        nodes.0[1].status.as_mut().unwrap().validator = 0;
+        assert_eq!(nodes.doubt_of_folder(Some(0), 1), None);
+        // A folder with no batch of the new era may be the leaver's.
+        assert!(nodes.doubt_of_folder(Some(0), 0).unwrap().contains("lacks its seat"));
+        nodes.0.pop();
+        assert!(nodes.doubt_of_folder(Some(0), 1).unwrap().contains("not among those"));
     }
 
     #[test]
@@ -329,11 +348,11 @@ mod tests {
     #[test]
     fn equal_heights_prove_nothing_of_nodes_that_have_not_met_or_are_in_a_later_era() {
         let apart = survey([status(5, ALONE, 20), status(5, ALONE, 20)]);
-        assert!(apart.doubt_of_folder(Some(0)).unwrap().contains("only 1 of the 2"));
+        assert!(apart.doubt_of_folder(Some(0), 0).unwrap().contains("only 1 of the 2"));
 
         let later = Some(Wait::Handovers { known: 0, reached: 1 });
         let stranded = survey([status(5, ALONE, 20), status(0, later, 20)]);
-        assert_eq!(stranded.doubt_of_folder(Some(0)), None);
+        assert_eq!(stranded.doubt_of_folder(Some(0), 0), None);
         assert_eq!([0, 1].map(|era| stranded.doubts(5, era).count()), [1, 0]);
     }
 }
