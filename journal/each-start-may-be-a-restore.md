@@ -38,3 +38,5 @@ The wait ends early if each file that is left is lost or finds no room, or if th
 
 `a_restore_that_the_disk_does_not_show_is_refilling_while_files_still_come` shows the wait and its end. Its first form failed with the fix too. It broke the peers' files while the node still ran,
 and they most likely fetched its copies into memory and served those. `a_node_without_room_fetches_nothing_until_it_has_some` shows, unchanged, that a full disk does not wait.
+
+The final test fails with the wait turned off. The tester's script lost 0 of 60 blocks, once with whole machines restored and once with `blocks/` alone.

@@ -26,3 +26,7 @@ A file that is deleted while the node is stopped, or between its last listing an
 ## Tests
 
 `among_many_a_restart_forgets_no_file_that_was_found_gone` has 36 validators. Without the fix the node got back 0 of its 3 files.
+
+With the list alone the tester's script still failed: the node showed 92 files missing, got those back, and never missed the other 36. By the count, the scrub's reads had found the 92, and its listing
+was not yet due. Now any new damage brings a listing in the same round, which costs one listing for each such round. `one_file_that_is_found_gone_shows_all_the_others_at_once` failed without that,
+and the script then got back 124 of 124.

@@ -20,14 +20,21 @@ pub struct Scrub {
     began_us: u64,
     read_due_us: u64,
     listing_due_us: u64,
+    damage_at_listing: u64,
 }
 
 impl Scrub {
     /// Reads the files whose turn has come. The folder notes what fails.
     pub fn go_on(&mut self, folder: &BlockFolder, now_us: u64) {
-        if now_us >= self.listing_due_us {
+        self.read_on(folder, now_us);
+        // Files seldom go alone, and a restart forgets those that have not been found.
+        if now_us >= self.listing_due_us || folder.damage_found() != self.damage_at_listing {
             self.look_for_the_gone(folder, now_us);
+            self.damage_at_listing = folder.damage_found();
         }
+    }
+
+    fn read_on(&mut self, folder: &BlockFolder, now_us: u64) {
         self.read_due_us = self.read_due_us.max(now_us.saturating_sub(LONGEST_STEP_US));
         while self.read_due_us <= now_us {
             if self.last.is_none() {

@@ -188,3 +188,13 @@ fn a_real_folder_outlasts_its_process_and_drops_only_its_own_drafts() {
     assert_eq!(open().read(&part("data")), Some(Bytes::from("data")));
     assert!(!draft.exists() && foreign.exists());
 }
+
+#[test]
+fn one_file_that_is_found_gone_shows_all_the_others_at_once() {
+    let (rig, mut scrub) = (Rig::holding(&["one", "two", "three"]), Scrub::default());
+    scrub.go_on(&rig.folder, 0);
+    rig.files().iter().for_each(|name| rig.disk.block_files().remove(name).unwrap());
+    // That is the time for one more read.
+    scrub.go_on(&rig.folder, SECOND / 200);
+    assert_eq!(rig.folder.damage_found(), 3);
+}
