@@ -157,10 +157,8 @@ impl<'a> Route<'a> {
         let exchanges = requests.into_iter().map(|(upstream, request)| {
             upstream.uploads.clone().send(load.length(), upstream.exchange(request))
         });
-        let is_enough = |answer: &Result<Reply, Failure>| {
-            answer.is_ok() || refusal(answer).is_some_and(|it| it.code == ErrorCode::Busy)
-        };
-        let answers = self.gather(exchanges.collect(), is_enough, LEAST_FORWARDING).await?;
+        // Only a receipt is enough. After `busy`, the client would repeat bytes that are still under way.
+        let answers = self.gather(exchanges.collect(), Result::is_ok, LEAST_FORWARDING).await?;
         let is_partial = answers.iter().any(|it| matches!(it, Err(Failure::Overdue)));
         agreed(&answers).map(|reply| if is_partial { reply.without_word() } else { reply })
     }

@@ -12,7 +12,7 @@ use lattice_api::{
     wire::{ErrorBody, word},
 };
 use parking_lot::Mutex;
-use reqwest::RequestBuilder;
+use reqwest::{Body, Request, RequestBuilder, header::CONTENT_LENGTH};
 use serde::de::DeserializeOwned;
 use std::{
     error::Error,
@@ -30,6 +30,8 @@ use tokio::time::{Instant, timeout};
 const ANSWER_BYTES: usize = 4 * PAGE_BYTES;
 /// Of an upstream's words, in the log or in an answer.
 const CAUSE_CHARS: usize = 600;
+/// A connection takes a few such pieces of a long body ahead of the line.
+const PIECE_BYTES: usize = 32 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -183,12 +185,29 @@ impl Upstream {
 /// For a request that a validator may hold as long as a receipt.
 pub async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Failure> {
     let (http, request) = request.build_split();
-    let request = request?;
+    let mut request = request?;
     let sent = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
     let patience = RECEIPT_PATIENCE + time_to_send(sent);
+    let _whole = (sent > PIECE_BYTES).then(|| lend_body(&mut request, sent));
     let request = RequestBuilder::from_parts(http, request).timeout(patience);
     let body = body(request, patience, ANSWER_BYTES).await?;
     serde_json::from_slice(&body).map_err(|_| Failure::Garbled)
+}
+
+/// The request can read its body only while the result lives. A connection that was handed the whole body
+/// would keep it, and go on sending it, after the request had been dropped.
+fn lend_body(request: &mut Request, length: usize) -> Arc<Option<Body>> {
+    let whole = Arc::new(request.body_mut().take());
+    let lent = Arc::downgrade(&whole);
+    let piece = move |at: usize| {
+        let whole = lent.upgrade()?;
+        let bytes = whole.as_ref().as_ref()?.as_bytes()?;
+        Some(bytes[at..length.min(at + PIECE_BYTES)].to_vec())
+    };
+    let pieces = (0..length).step_by(PIECE_BYTES).map(move |at| piece(at).ok_or("it was given up"));
+    request.headers_mut().insert(CONTENT_LENGTH, length.into());
+    *request.body_mut() = Some(Body::wrap_stream(futures::stream::iter(pieces)));
+    whole
 }
 
 /// For a block's data or code of this length, which a validator may first have to fetch. Unchecked.

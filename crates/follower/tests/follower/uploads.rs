@@ -196,3 +196,44 @@ async fn what_a_proxy_before_the_upstreams_says_is_named_to_the_producer() {
     let refusal = upload(&follower, 0, 1, &"true".into()).await.unwrap_err();
     assert!(refusal.to_string().contains("413"), "{refusal}");
 }
+
+/// After a 503 the producer would send the bytes again, beside the copy that is under way.
+#[tokio::test]
+async fn an_upstream_that_cannot_store_the_bytes_does_not_answer_for_a_slower_one() {
+    let full = post(async |_: Bytes| ErrorCode::Busy.because("its disk is full"));
+    let slow = door(async |_| {
+        sleep(Duration::from_secs(1)).await;
+        pending()
+    });
+    let (validator, follower) =
+        behind_routes([Router::new().route("/v1/blocks", full), slow]).await;
+    validator.grow(&[]);
+    upload(&follower, 0, 1, &"true".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_upload_that_is_given_up_is_not_kept_and_sent_all_the_same() {
+    const UPLOADS: u32 = 11;
+    let (reads, may_read) = tokio::sync::watch::channel(false);
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let stalled = post(move |request: Request| async move {
+        if request.headers().contains_key("prefer") {
+            _ = may_read.clone().wait_for(|&it| it).await;
+            _ = tell.send(to_bytes(request.into_body(), usize::MAX).await.is_ok());
+        }
+        ErrorCode::BadRequest.because("the body is shorter")
+    });
+    let doors = [door(async |_| pending()), Router::new().route("/v1/blocks", stalled)];
+    let (validator, follower) = behind_routes(doors).await;
+    let data = Bytes::from(vec![7; 8 << 20]);
+    for slot in 1..=UPLOADS {
+        validator.grow(&[]);
+        once_sure(|| upload(&follower, 0, slot, &data)).await.unwrap();
+    }
+    reads.send_replace(true);
+    let mut whole = 0;
+    while let Ok(Some(is_whole)) = timeout(Duration::from_secs(2), told.recv()).await {
+        whole += usize::from(is_whole);
+    }
+    assert!(whole <= 8, "it has kept {whole} uploads of 8 MiB, with room for 64 MiB");
+}
