@@ -29,3 +29,10 @@ Date: 2027-01-10 · Kind: bug · Crate: ordering · Status: stands
 **Cost.** One byte in the signing record, and no further sync.
 
 **Tests.** `founders_that_restart_twice_in_the_wait_still_welcome_the_elected` fails without the fix. A first version, with four wiped newcomers and three restarts, passed without it too, and we did not find out why. `the_wait_for_the_elected_ends_though_no_founder_can_welcome_them` relied on the fault, so it now writes its records as 0.7.0 does.
+
+| The tester's script on real processes, once a row | The first verdict after the handover |
+|---|---|
+| Two restarts, and three of the four elected start | 5 s |
+| The same again | 4 s |
+| Two restarts, and all four start on empty folders | 2 s |
+| A restart under 0.7.0, and then the change to 0.8.0 | None in 75 s |
