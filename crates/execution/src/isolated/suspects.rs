@@ -1,7 +1,10 @@
 //! Which blocks are to blame for the ends of workers.
 
 use super::{Cause, Fatal, RunLost, process::Death};
-use crate::{LocalError, trouble::Trouble};
+use crate::{
+    LocalError,
+    trouble::{Course, Trouble},
+};
 use lattice_protocol::BlockRef;
 use std::{collections::VecDeque, time::Instant};
 
@@ -46,7 +49,7 @@ impl Suspects {
         had_long_calls: bool,
         worker_since: Instant,
     ) -> LocalError {
-        if death.trouble == Trouble::Stalled {
+        if death.trouble.course() == Course::Wait {
             let is_first = self.note_stall(block) == 1 && death.cause != Cause::Hang;
             return if is_first { RunLost.into() } else { error_for(death) };
         }

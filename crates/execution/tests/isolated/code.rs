@@ -356,6 +356,23 @@ pub fn a_compilers_passing_fault_counts_against_no_block() {
     }
 }
 
+pub fn the_wait_for_late_code_is_no_part_of_a_compilers_time_to_recover() {
+    let mut validator = Validator::new();
+    let duty = validator.duty(0, 0, "crashing");
+    validator.supply.lose(b"crashing");
+    let lack = Output::Pass(duty.reference, PassCause::NoData);
+    assert_eq!((validator.next(&[duty], 20), validator.lane.turn()), (lack, None));
+    let parked_us = 60 * SECOND_US;
+    validator.now_us += parked_us;
+    assert_eq!(validator.answer(duty), lack);
+    validator.supply.give("crashing");
+    while validator.next(&[duty], 5) != Output::Pass(duty.reference, PassCause::Unavailable) {
+        assert!(validator.now_us < 300 * SECOND_US, "it never passes");
+    }
+    let age_us = validator.now_us - parked_us;
+    assert!(age_us >= 30 * SECOND_US, "it passes at an age of {age_us} µs");
+}
+
 pub fn a_compilers_crashes_count_only_against_the_blocks_that_were_open() {
     let mut validator = Validator::new();
     let stall = validator.home.path().join("stall");
