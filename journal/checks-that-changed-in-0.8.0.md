@@ -64,3 +64,4 @@ This part is by an author of the changes.
 - The store's rig is still looser: no test gives `Debts` a rejected or an unreadable verdict.
 - The planted report outside its band showed in none of seeds 1000 to 1063, to which it had been fitted. Seed 16 shows it. Under two seeds in a hundred do, so any 64 miss it after about one change in three. It is now sought among seeds 0 to 799, which CI runs anyway, and the search ends at the first find.
 - The browser's test of a run's report counts eight promises in place of seven.
+- Two tests of whole nodes needed the door's old rule: `an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes` and `a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way`. They put 392 and 512 unanswered blocks of up to 1 s in the log of four lanes. Their networks now have a `back_limit` of 300 ms, at which at least as many get in. Their blocks and assertions are unchanged.

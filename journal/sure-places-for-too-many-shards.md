@@ -64,3 +64,12 @@ On real nodes the host was too crowded for blocks of 0.66 s, so the rerun had bl
 on 32 cores. All 1,024 were accepted in 705 s, with no lapse, and at most 320 were open. But none was accepted for three minutes at
 the peak of that load. We did not find out whether the host alone explains that. A guess is that W9's guard for blocks of over
 200 s spreads starved lanes over many blocks.
+
+## The first cap slowed tiny blocks
+
+The check `virtual-tests` then failed in `a_snapshot_is_fetched_once_and_beside_the_full_batches_above_it`. Four validators
+took 80 instant blocks in two heights, about 160 a second, of the 333 that were offered. The ordinary room was smaller than
+the sure places there, so the second cap did not spare tiny blocks as we had thought.
+
+The sure places now have the same two caps as the ordinary room, and none of their own. That test passes unchanged. The cost is that
+after tiny blocks, the sure places of a burst of long ones can fill four minutes of the lanes, and not one.

@@ -169,8 +169,13 @@ pub async fn pass(seconds: u64) {
 
 impl Cluster {
     pub fn started(shards: u16) -> Self {
+        Self::started_with_blocks_of(shards, Rules::default().back_limit_us)
+    }
+
+    /// The shorter a block may be, the more of them the door lets into the log unanswered.
+    pub fn started_with_blocks_of(shards: u16, back_limit_us: u64) -> Self {
         let rules = Rules { validators: 4, shards, backers: 1, checkers: 1, ..Rules::default() };
-        let mut cluster = Self::stopped(rules);
+        let mut cluster = Self::stopped(Rules { back_limit_us, ..rules });
         (0..4).for_each(|node| cluster.start(node, None));
         cluster
     }

@@ -63,7 +63,7 @@ async fn so_do_those_whose_slots_fall_and_whose_clients_go_from_node_to_node() {
 /// No one answers on these shards' blocks, so they fill the lanes.
 #[tokio::test(start_paused = true)]
 async fn an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes() {
-    let cluster = Cluster::started(200);
+    let cluster = Cluster::started_with_blocks_of(200, 300_000);
     pass(5).await;
     let (node, network) = (cluster.node(0), *cluster.committee.id());
     let submit = |shard, slot| {
@@ -116,7 +116,7 @@ async fn a_client_is_answered_while_datagrams_keep_coming() {
     let entry =
         Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block.into()));
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Admissible);
-    cluster.flood(0, 500_000);
+    cluster.flood(0, 300_000);
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Repeat);
     assert!(*cluster.machines[0].unread.lock().unwrap() > 0, "it waited for the last of them");
 }

@@ -41,7 +41,7 @@ impl Tap for Throttle {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way() {
-    let mut cluster = Cluster::started(256);
+    let mut cluster = Cluster::started_with_blocks_of(256, 300_000);
     cluster.kill(3);
     cluster.produce(8).await;
     let began_at = cluster.height(0);
