@@ -62,6 +62,7 @@
 - 2027-01-09 [`submit` and `explain` failed where they could have answered](submit-and-explain-gave-up.md)
 - 2027-01-09 [`verify` refused true pages, and passed a file that lacked one](verify-wrong-both-ways.md)
 - 2027-01-09 [Five assumptions about libraries](what-libraries-do-not-promise.md)
+- 2027-01-10 [Sixteen readers shut everyone out of all blocks' bytes](readers-that-hold-all-the-room.md)
 
 ### Measurements
 
@@ -142,6 +143,7 @@
 - 2027-01-09 [Second review of the tests and checks that changed in 0.6.0](second-review-of-the-checks-for-0.6.0.md)
 - 2027-01-09 [Third review of the tests and checks that changed in 0.6.0](third-review-of-the-checks-for-0.6.0.md)
 - 2027-01-10 [The checks that changed between 0.6.0 and 0.7.0](checks-that-changed-in-0.7.0.md)
+- 2027-01-10 [Checks that changed in 0.8.0](checks-that-changed-in-0.8.0.md)
 - 2027-01-10 [A review of the checks that changed for 0.7.0](review-of-the-checks-for-0.7.0.md)
 - 2027-01-10 [A second review of the checks that changed for 0.7.0](second-review-of-the-checks-for-0.7.0.md)
 - 2027-01-10 [A third review of the checks that changed for 0.7.0](third-review-of-the-checks-for-0.7.0.md)
@@ -212,6 +214,7 @@
 - 2027-01-09 [`pending --wait` timed out on a leaver's node](waiting-on-a-leavers-node.md)
 - 2027-01-09 [`--accept-loss` turned off every check](what-accept-loss-accepts.md)
 - 2027-01-10 [A journal that still had the verdict](a-journal-that-still-had-the-verdict.md)
+- 2027-01-10 [`genesis --continue` took a leaver for the folder's own node](a-leaver-among-those-asked.md)
 - 2027-01-10 [The next release refused a stopped network, and took a running one's empty disk](a-stopped-network-of-the-last-release.md)
 - 2027-01-10 [Another motion stood in for a dropped one](another-motion-stood-in.md)
 - 2027-01-10 [A key that inherits a reader from its folder](inherited-acl.md)
@@ -325,8 +328,10 @@
 - 2027-01-09 [`check-executor` passed executors that hurt a network](what-check-executor-passed.md)
 - 2027-01-09 [A full worker, or a lane without one, got good blocks rejected](workers-that-blamed-the-block.md)
 - 2027-01-10 [A call's cost is measured in every slice](a-calls-cost-in-every-slice.md)
+- 2027-01-10 [A forbidden act counted as a crash](a-forbidden-act-is-no-crash.md)
 - 2027-01-10 [A lane took an early report for a pass, though the log could not take it](an-early-report-that-never-counted.md)
 - 2027-01-10 [A node believed its confined worker](believing-a-worker.md)
+- 2027-01-10 [The wait for late code used up a compiler's time to recover](late-code-and-a-compilers-fault.md)
 - 2027-01-10 [Prepared code was copied, dropped and made again without end](prepared-code-kept-once.md)
 - 2027-01-10 [Two lanes of one validator each said hello](two-hellos-from-one-validator.md)
 - 2027-01-10 [A machine's trouble counted against good blocks](whose-trouble-it-is.md)
@@ -431,9 +436,11 @@
 - 2027-01-09 [A follower behind a follower was no witness](witness-behind-a-follower.md)
 - 2027-01-09 [A follower behind a node without a seat was no witness](witness-behind-a-seatless-node.md)
 - 2027-01-10 [A follower's question takes a detour past a mute validator](a-detour-for-a-followers-question.md)
+- 2027-01-10 [An upstream with a full disk answered for a sound one](a-full-upstream-answered-for-both.md)
 - 2027-01-10 [A producer sent its bytes as it was told, and they reached no one](bytes-that-reach-no-one.md)
 - 2027-01-10 [A follower was no witness across a long handover](handovers-that-fit-no-request.md)
 - 2027-01-10 [Requests that only waited kept out the one that was needed](requests-that-only-wait.md)
+- 2027-01-10 [A follower kept the uploads that it had given up](uploads-that-were-given-up.md)
 
 ### Replaced since
 
@@ -689,11 +696,13 @@
 - 2027-01-10 [Verdicts that only an elected newcomer held were given up](a-newcomer-is-a-witness.md)
 - 2027-01-10 [A stray node stopped a quorum](a-stray-node-stopped-a-quorum.md)
 - 2027-01-10 [A burst leaves before the loop works on a batch](bursts-before-work.md)
+- 2027-01-10 [Each start may be a restore](each-start-may-be-a-restore.md)
 - 2027-01-10 [The status hid that the log waited for the elected](naming-the-elected.md)
 - 2027-01-10 [An election halted because a voter could not hear the newcomers](newcomers-have-no-detours.md)
 - 2027-01-10 [An election halted the log if a newcomer started on an empty folder](newcomers-on-empty-folders.md)
 - 2027-01-10 [A wiped node also fetches back undecided blocks, by the rules that held at each verdict](refetching-after-a-wipe.md)
 - 2027-01-10 [Seed 565 was late, since log time lost a trip with each new leader](seed-565.md)
+- 2027-01-10 [`trust` took a leaver's votes for the newcomer's own](trust-and-a-leavers-votes.md)
 - 2027-01-10 [`genesis --continue` refused the folder that the runbook picks](views-that-end-without-a-sync.md)
 
 ### Measurements
@@ -790,6 +799,7 @@
 - 2027-01-09 [An upgrade in a hold of 0.5.0 hid the witness](upgraded-in-a-hold.md)
 - 2027-01-10 [A spare was no witness of the view in which it rested](a-spare-is-a-witness.md)
 - 2027-01-10 [A node took back a word that had not proved false](a-word-taken-back-in-vain.md)
+- 2027-01-10 [Two restarts in the wait for the elected handed the network to a set that could not start](locks-that-are-no-votes.md)
 - 2027-01-10 [A second that overtook its vote cost a view](seconds-after-a-hold.md)
 
 ### Measurements
@@ -1000,6 +1010,8 @@
 - 2027-01-09 [A verdict was served before any folder showed its batch to count](served-before-its-certificate.md)
 - 2027-01-10 [A failed read is no damage](a-failed-read-is-no-damage.md)
 - 2027-01-10 [A thread for each file](a-thread-for-each-file.md)
+- 2027-01-10 [An erased folder keeps no mark](an-erased-folder-keeps-no-mark.md)
+- 2027-01-10 [Files that were found gone](files-that-were-found-gone.md)
 - 2027-01-10 [Inodes, and the volume of `blocks`](inodes-and-the-volume-of-blocks.md)
 
 ### Measurements
