@@ -333,6 +333,7 @@
 - 2027-01-10 [A node believed its confined worker](believing-a-worker.md)
 - 2027-01-10 [The wait for late code used up a compiler's time to recover](late-code-and-a-compilers-fault.md)
 - 2027-01-10 [Prepared code was copied, dropped and made again without end](prepared-code-kept-once.md)
+- 2027-01-10 [Sleepers that turned urgent](sleepers-that-turned-urgent.md)
 - 2027-01-10 [Two lanes of one validator each said hello](two-hellos-from-one-validator.md)
 - 2027-01-10 [A machine's trouble counted against good blocks](whose-trouble-it-is.md)
 

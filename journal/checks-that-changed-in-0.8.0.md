@@ -65,3 +65,19 @@ This part is by an author of the changes.
 - The planted report outside its band showed in none of seeds 1000 to 1063, to which it had been fitted. Seed 16 shows it. Under two seeds in a hundred do, so any 64 miss it after about one change in three. It is now sought among seeds 0 to 799, which CI runs anyway, and the search ends at the first find.
 - The browser's test of a run's report counts eight promises in place of seven.
 - Two tests of whole nodes needed the door's old rule: `an_alarm_says_so_when_blocks_are_turned_away_from_full_lanes` and `a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way`. They put 392 and 512 unanswered blocks of up to 1 s in the log of four lanes. Their networks now have a `back_limit` of 300 ms, at which at least as many get in. Their blocks and assertions are unchanged.
+
+## The second review
+
+Another helper (a model that wrote none of the changes) read all changes from `a38d6f23` to `831e2e4a`, and the part above. It ran nothing.
+
+| Check | Finding | What was done |
+|---|---|---|
+| `a_client_is_answered_while_datagrams_keep_coming` | A stray search and replace had cut its flood from 500,000 to 300,000 | Restored |
+| `a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way` | The rule changed, but nothing showed that 512 blocks still get in | It now asserts that |
+| `an_alarm_says_so…`, the browser's count, `a_swallowed_refusal…` | The rule changed | |
+| The planted report outside its band | Looser, with 800 seeds in place of 64 | PLANTED |
+| K12, K70 and K87; `the_wait_for_the_elected_ends…` | As strict | Seed 45000023 passes, and is back in `fault-seeds` |
+| `assert_unable_once_overdue`, and the store's rig | Still looser | Nothing yet. The reviewer proposes a pace of 2 and a bound of 60 s for the first |
+
+It also notes that no test sends tiny blocks and then a burst of long ones, and counts the lapses. 320 blocks of 1 s take four lanes 240 s,
+so the last can lapse if a validator then stops.

@@ -17,7 +17,7 @@ with the shards. And B7 rejected a block after five minutes without an answer, t
 | No sure places | Not built. They keep a quiet shard's wait short beside a flood |
 | Cap them by the forecast's queues | Not built. The planner books only 16 s ahead, so it cannot see a longer queue |
 | Cap them by the usual length of a block | Not built. After tiny blocks, a burst of long ones would all get in |
-| **Cap them by count, taking each block to be of `back_limit`** | Chosen: a minute of the median validator's lanes |
+| **Cap them by count, taking each block to be of `back_limit`** | Chosen at first: a minute of the median validator's lanes. The last section replaces it |
 
 The third row also applies to the door's ordinary room, which goes by the usual length. So all blocks together have a
 second cap, of four minutes. One cap of a minute would be simpler, but 80 blocks in flight would slow tiny blocks

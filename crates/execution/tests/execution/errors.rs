@@ -217,6 +217,19 @@ fn shards_whose_blocks_end_the_worker_take_turns_after_all_others() {
     assert_eq!(order_of_work(&mut bench, &[(2, 16), (0, 17)].map(check)), [16, 17]);
 }
 
+#[test]
+fn their_backings_go_last_even_when_urgent_and_an_urgent_check_keeps_its_place() {
+    for (kind, order) in [(Back, [10, 11]), (Check, [11, 10])] {
+        let mut bench = Bench::with(&[]);
+        assert_eq!(order_of_work(&mut bench, &[of_shard(1, duty(Check, 0, 300_000))]), [0]);
+        let urgent = Duty { priority: Priority::Urgent, ..duty(kind, 11, 300_000) };
+        assert_eq!(
+            order_of_work(&mut bench, &[of_shard(1, urgent), duty(Check, 10, 300_000)]),
+            order
+        );
+    }
+}
+
 /// The slots that a lane begins first, each second, where shard 0 always has a later block for it.
 fn beside_a_flood(bench: &mut Bench, seconds: u32, mut duties: Vec<Duty>) -> Vec<u32> {
     let first_begun = |second| {

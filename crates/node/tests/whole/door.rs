@@ -116,7 +116,7 @@ async fn a_client_is_answered_while_datagrams_keep_coming() {
     let entry =
         Entry::Block(Secret::test_producer(0, 0).sign(cluster.committee.id(), block.into()));
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Admissible);
-    cluster.flood(0, 300_000);
+    cluster.flood(0, 500_000);
     assert_eq!(cluster.node(0).submit(entry).await.unwrap(), Admissibility::Repeat);
     assert!(*cluster.machines[0].unread.lock().unwrap() > 0, "it waited for the last of them");
 }

@@ -44,6 +44,8 @@ async fn a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way() {
     let mut cluster = Cluster::started_with_blocks_of(256, 300_000);
     cluster.kill(3);
     cluster.produce(8).await;
+    let open = cluster.node(0).settled().ledger.moving_blocks().count();
+    assert!(open >= 512, "a snapshot of {open} blocks is too short");
     let began_at = cluster.height(0);
     cluster.start(3, Some(Box::new(Throttle { transfers: BTreeSet::new(), next: Instant::now() })));
     for _ in 0..60 {
