@@ -75,7 +75,7 @@ Another helper (a model that wrote none of the changes) read all changes from `a
 | `a_client_is_answered_while_datagrams_keep_coming` | A stray search and replace had cut its flood from 500,000 to 300,000 | Restored |
 | `a_node_goes_on_from_a_snapshot_that_was_superseded_on_its_way` | The rule changed, but nothing showed that 512 blocks still get in | It now asserts that |
 | `an_alarm_says_so…`, the browser's count, `a_swallowed_refusal…` | The rule changed | |
-| The planted report outside its band | Looser, with 800 seeds in place of 64 | PLANTED |
+| The planted report outside its band | Looser, with 800 seeds in place of 64 | It has the first 64 seeds, as most planted bugs do. Seed 16 shows it |
 | K12, K70 and K87; `the_wait_for_the_elected_ends…` | As strict | Seed 45000023 passes, and is back in `fault-seeds` |
 | `assert_unable_once_overdue`, and the store's rig | Still looser | Nothing yet. The reviewer proposes a pace of 2 and a bound of 60 s for the first |
 
