@@ -719,6 +719,7 @@
 - 2027-01-10 [A second hour against 0.7.0: sheets, early reports, windows and short terms](a-second-hour-against-0.7.0.md)
 - 2027-01-10 [A third hour against 0.7.0: chains, prepared code, and three claims of impossibility](a-third-hour-against-0.7.0.md)
 - 2027-01-10 [An hour against 0.7.0's history, data and edges](an-hour-against-0.7.0.md)
+- 2027-01-10 [Four finds in the refills and the ages](four-finds-in-the-refills-and-the-ages.md)
 
 ### Replaced since
 
